@@ -220,6 +220,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [control](control.md) | A policy, two persons and a signed audit log, all local to a node. | No one token gives a bank's vote. | Holds |
 | [long-reports](long-reports.md) | A report saves only its breaches, workbooks are written directly and shared, and a test run shortens its night. | A page of a million groups takes 0.6 s, and 64 workbooks 1.4 s in place of 238. | Holds |
 | [shared-chunks](shared-chunks.md) | The archive's long values share their chunks, and members keep an order's long tables once. | A night no longer stores its catalogue again, and a fixed register needs no publisher. | Holds |
+| [deposits](deposits.md) | A bank states its long tables' length in the log, and their holders cross into the next roster. | Restores after a change of roster lose no order, and a liar's tables take 1 GiB in place of 2. | Holds |
 
 ## Testing
 
@@ -256,7 +257,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [review-of-release-7](review-of-release-7.md) | The first changes for 0.6.0, and the tests that changed with them | A bank that had left under release 5 could not start release 7. | Fixed, and the entry names what to watch |
 | [review-of-secret-keys](review-of-secret-keys.md) | The reader of keys, their endpoints and the quieter summary, and `recover` when it is killed | Several flags could spell a figure out with no warning, some floats became other keys, and a client called Total shut a book out. | Fixed |
 | [review-of-networks](review-of-networks.md) | Tunnels, gateways, proxies, balancers and runs of losses | Liars could stall an honest relay, `doctor` did not ask for doors, and the security review promised too much of a proxy. | Fixed |
-| [review-of-the-reserve](review-of-the-reserve.md) | Repairs in stages, shared blobs, the borrowed window, orders' deposits, the check of publications and the item `Parity` | No wrong answer or leak. A liar could keep a lone order from becoming secure, and deposits are loosely bounded. | The first is fixed in its simple form. Known issues 162 and 163 stay open |
+| [review-of-the-reserve](review-of-the-reserve.md) | Repairs in stages, shared blobs, the borrowed window, orders' deposits, the check of publications and the item `Parity` | No wrong answer or leak. A liar could keep a lone order from becoming secure, and deposits are loosely bounded. | All are [fixed](deposits.md) |
 | [test-of-encrypted-books](test-of-encrypted-books.md) | Encrypted books on 16 real nodes, with faults, backups and the switch from 0.5.0 | Every night was exact. A folder of 0.5.0 lacked `filer night` after the switch. | The entry names what was not tried |
 | [test-of-the-register](test-of-the-register.md) | The bounds of long books, and two series of a register on four real nodes | Every night was exact. The reserved disk failed in two ways. | One is fixed, and the other is known issue 160 |
 | [test-of-warrants-and-orders](test-of-warrants-and-orders.md) | Votes to abandon that race the result, standing orders, shared catalogues, long books and filers through a gateway, on real nodes with faults | Every night had one verdict, and every result was exact. The audit log says that a refused vote took effect. | The audit line is not fixed, and the entry names what was not tried |

@@ -1,5 +1,7 @@
 # A second reading of the smaller reserve
 
+All that this entry leaves open [has since been fixed](deposits.md).
+
 The reader was a model that wrote none of this code. It read the changes that shrank the reserve of disk for long books, and the item `Parity`. It found no wrong answer, no mask that serves twice, and nothing that lets two ledgers differ. The verdicts come from reading, except where a run is named.
 
 ## What was found

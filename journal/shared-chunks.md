@@ -1,5 +1,7 @@
 # A catalogue is stored once
 
+How deposits begin, cross a change of roster and are bounded [has since changed](deposits.md).
+
 ## The problem
 
 A register's night left 207 MiB in the archive, of which about 160 were its terms, and so the catalogue again. A publication had it once more. On a disk with 23.5 GiB free, the third night was refused.

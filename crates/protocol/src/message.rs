@@ -30,6 +30,8 @@ pub enum Request {
     Records(records::Request),
     /// A series' document, by its digest.
     Series(Digest),
+    /// The same for a deposit. Each stated length has its own search, so that a false one spoils no other.
+    Deposit(Digest, usize),
 }
 
 /// Something within a session, by the protocol that serves it.
@@ -62,7 +64,7 @@ impl Request {
             Self::In(_, Topic::Avss(topic)) => return topic.urgency(),
             Self::Session(request) => request.is_bulk(),
             Self::Records(request) => request.is_bulk(),
-            Self::Series(_) => true,
+            Self::Series(_) | Self::Deposit(..) => true,
             Self::In(_, Topic::Dispersal(_)) | Self::Membership(membership::Request::State) => true,
             Self::In(_, Topic::Preprocessing(topic)) => topic.is_bulk(),
             // No result must wait behind an annex.
@@ -91,7 +93,7 @@ impl Request {
     pub(crate) fn is_speculative(&self) -> bool {
         matches!(self, Self::In(_, Topic::Avss(topic)) if topic.slot().is_some())
             || matches!(self, Self::In(_, Topic::Preprocessing(preprocessing::Topic::Draft(_))))
-            || matches!(self, Self::Records(_) | Self::Series(_))
+            || matches!(self, Self::Records(_) | Self::Series(_) | Self::Deposit(..))
             || matches!(self, Self::Session(request) if request.is_ahead())
     }
 
@@ -112,6 +114,7 @@ impl Request {
             Self::Session(session::Request::Stripe { place, .. }) => {
                 session::Request::Stripe { place: *place, index: 0, count: 0 }.into()
             }
+            Self::Deposit(digest, _) => Self::Series(*digest),
             _ => self.clone(),
         }
     }

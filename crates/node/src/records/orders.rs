@@ -16,7 +16,7 @@ use tidewater_protocol::{
     Input, Refusal,
     decisions::{Decision, Subject, Value},
     records::{Bucket, Content, Kind, Tagged},
-    series::{self, Document},
+    series::{self, Deposit, Document},
 };
 use tokio::time::{Instant, sleep};
 
@@ -114,13 +114,12 @@ async fn tend_prefix(view: &NodeView, prefix: &str) -> Result<(), Problem> {
 async fn seal(view: &NodeView, tagged @ (.., order): Tagged) -> Result<(), Problem> {
     let service = view.service()?;
     let Some(order) = view.orders.documents.get(&order).cloned() else { return Ok(()) };
-    let (prefix, deposit) = (order.timetable.prefix.clone(), order.deposit());
+    // A record that is sealed again may have been whole, and so the only sure copy of the tables.
+    let is_secure = deposit_of(view, &order).is_some_and(|deposit| deposit.is_secure);
+    let deposit = order.deposit();
     let due = service.query(move |engine, _| {
-        // A record that is sealed again may have been whole, and so the only sure copy of the tables.
-        let may_name = |digest: &Digest| {
-            !engine.records().has(tagged) || engine.ledger().deposits.is_secure(&prefix, *digest)
-        };
-        engine.records().is_due(tagged).then(|| deposit.filter(may_name))
+        let own = engine.records();
+        own.is_due(tagged).then(|| deposit.filter(|_| is_secure || !own.has(tagged)))
     });
     if let Some(deposit) = due.await? {
         let content = blocking(move || Ok(content(&order, deposit).0)).await?;
@@ -219,13 +218,20 @@ async fn is_secure(hub: &Hub, order: &Standing) -> Result<bool, Problem> {
         };
     };
     let tagged = record(prefix, slot, order.digest);
-    let deposit = order.deposit().filter(|_| !view.is_outdated(order));
-    let (prefix, quorum) = (prefix.clone(), service.identity.committee().quorum());
-    let is_kept = service.query(move |engine, _| {
-        let holders = |digest| engine.ledger().deposits.holders(&prefix, digest);
-        engine.records().is_kept(tagged) && deposit.is_none_or(|digest| holders(digest) >= quorum)
-    });
-    is_kept.await
+    if order.deposit().is_some() && !view.is_outdated(order) {
+        order.check_room(&view.engine.series.deposits, service.bank())?;
+        let quorum = service.identity.committee().quorum();
+        if deposit_of(&view, order).is_none_or(|deposit| deposit.holders.len() < quorum) {
+            return Ok(false);
+        }
+    }
+    service.query(move |engine, _| engine.records().is_kept(tagged)).await
+}
+
+/// An order's deposit, once the ledger has it.
+fn deposit_of<'a>(view: &'a NodeView, order: &Standing) -> Option<&'a Deposit> {
+    let bank = view.service().ok()?.bank();
+    view.engine.series.deposits.of(bank, &order.timetable.prefix, order.deposit()?)
 }
 
 /// Saves an order from a record, if it is the one that stands. Its tables may be in a `deposit`.

@@ -1,4 +1,4 @@
-//! Refuses an order that has long tables for no purpose.
+//! Refuses an order that has long tables for no purpose, or beyond its bank's room.
 //!
 //! Members keep an order's long tables once for all banks, if those are its terms or its review. Tables that
 //! review nothing any more would be in the bank's own record, and every member stores every bank's records.
@@ -12,11 +12,13 @@ const MAX_BYTES: usize = 2 << 30;
 
 /// Tables that the record of the bank's present order has already stay.
 pub(super) fn check_copies(view: &NodeView, order: &Standing) -> Result<(), Problem> {
-    if order.has_deposit {
-        return Ok(());
+    if order.deposit().is_some() {
+        return order.check_room(&view.engine.series.deposits, view.service()?.bank());
     }
-    let present =
-        view.given_orders().remove(&order.timetable.prefix).filter(|present| !present.has_deposit);
+    let present = view
+        .given_orders()
+        .remove(&order.timetable.prefix)
+        .filter(|present| present.deposit().is_none());
     let members = view.service()?.banks().len();
     check(&order.job, present.as_ref().map(|it| &*it.job), members).map_err(Problem::invalid)
 }

@@ -1,15 +1,31 @@
 //! An order apart from its long tables, which members keep as a [deposit](tidewater_protocol::series::Deposits).
 
 use super::Standing;
+use crate::api::{Code, Problem};
 use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::Digest;
 use tidewater_program::Job;
-use tidewater_protocol::series::{Document, StandingTerms, split};
+use tidewater_protocol::{
+    MAX_DEPOSITED,
+    series::{Deposits, Document, StandingTerms, split},
+};
 
 impl Standing {
     /// The digest of its deposit, if it has one.
     pub fn deposit(&self) -> Option<Digest> {
-        self.named.deposit().filter(|_| self.has_deposit)
+        self.named.deposit().filter(|_| self.deposit_len.is_some())
+    }
+
+    /// Refuses tables for which the bank's other orders leave no room.
+    pub fn check_room(&self, deposits: &Deposits, bank: &str) -> Result<(), Problem> {
+        let room = deposits.room(bank, &self.timetable.prefix);
+        let Some(len) = self.deposit_len.filter(|len| *len > room) else { return Ok(()) };
+        let (needed, left, most) = (len.div_ceil(1 << 20), room >> 20, MAX_DEPOSITED >> 20);
+        let cause = format!(
+            "the order's tables take {needed} MiB, and this bank's other orders leave {left} of the \
+             {most} that members keep for it; clear one of those"
+        );
+        Err(Problem::new(Code::Conflict, cause))
     }
 
     /// The document that has its tables, if any has.
@@ -57,3 +73,21 @@ impl Standing {
 }
 
 type Tables<T> = BTreeMap<String, Vec<T>>;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tables_beyond_the_banks_room_are_refused() {
+        let timetable = r#"{"prefix": "night", "cutoff": "18:00 UTC"}"#;
+        let timetable = serde_json::from_str(timetable).unwrap();
+        let order = Standing::stored(timetable, Arc::default(), false).unwrap();
+        let check = |len| {
+            Standing { deposit_len: Some(len), ..order.clone() }
+                .check_room(&Deposits::default(), "alder")
+        };
+        assert!(check(MAX_DEPOSITED).is_ok());
+        assert!(check(MAX_DEPOSITED + 1).unwrap_err().message.contains("1025 MiB"));
+    }
+}

@@ -14,11 +14,11 @@ use std::{
 use tidewater_base::Digest;
 use tidewater_program::{Job, library::level, reviews::guards};
 use tidewater_protocol::{
-    Cutoff, Proposal,
+    Cutoff, MIN_DEPOSIT, Proposal,
     decisions::Value,
     ledger::Ended,
     orders::{Calendar, LOOK_BACK_S, Orders, PlannedNight, StandingOrder, date_in, was_night_of},
-    series::{Day, Document, MIN_DEPOSIT, Order, StandingTerms, split},
+    series::{Day, Document, Order, StandingTerms, split},
 };
 
 /// A line that no layout has.
@@ -69,9 +69,9 @@ pub(crate) struct Standing {
     /// What the ledger is told of it.
     #[serde(skip)]
     pub named: Order,
-    /// Whether members keep its tables as a deposit.
+    /// The length of its tables, if members keep those as a deposit.
     #[serde(skip)]
-    pub has_deposit: bool,
+    pub deposit_len: Option<usize>,
     /// The holidays that its series has beside the timetable's.
     #[serde(skip)]
     pub published_holidays: BTreeSet<Day>,
@@ -99,7 +99,7 @@ impl Standing {
             last_night: None,
             previous: None,
             named,
-            has_deposit: false,
+            deposit_len: None,
             published_holidays,
             layout,
             request,
@@ -120,10 +120,9 @@ impl Standing {
         let document = self.document_of_tables();
         let tables = self.gives_tables.then(|| document.digest());
         let named = Order { document: digest, terms: self.terms().id(), tables };
-        let has_deposit = named.deposit().is_some()
-            && self.last_night.is_none()
-            && document.0.len() >= MIN_DEPOSIT;
-        Self { digest, named, has_deposit, ..self }
+        let may_deposit = named.deposit().is_some() && self.last_night.is_none();
+        let deposit_len = Some(document.0.len()).filter(|len| may_deposit && *len >= MIN_DEPOSIT);
+        Self { digest, named, deposit_len, ..self }
     }
 
     /// An order from a record, which anybody could have written. Its digest leaves `last_night` out, so that stays

@@ -89,10 +89,8 @@ waits! {
     Source = 3.0;
     /// The same for a small piece of a record. A second copy costs little, and a node files no book until it has them all.
     SmallPiece = 1.0;
-    /// Between the checks of two publications of a series, and again for each MiB of the first.
+    /// Between two publications of a series, or two of one bank's deposits, and again for each MiB of the first.
     Version = 1.0;
-    /// Between the fetches of two long tables that only one bank's orders name.
-    Deposit = 10.0;
     /// For a product from its king, before rebuilding it from fragments.
     Product = 3.0;
 

@@ -254,7 +254,9 @@ impl Tasks {
             Request::In(id, topic) => self.serve_in(view, *id, *topic, asker),
             Request::Session(request) => self.results.serve(view, request, asker),
             Request::Records(request) => self.records.serve(view, *request, asker),
-            Request::Series(digest) => DOCUMENTS.salvage_bytes(view.disk, digest).into(),
+            Request::Series(digest) | Request::Deposit(digest, _) => {
+                DOCUMENTS.salvage_bytes(view.disk, digest).into()
+            }
             Request::Filers(request) => Receipts::serve(view, *request),
             Request::Membership(membership::Request::Transfer) => {
                 self.membership.change.as_ref().map(|change| view.sign(change.digest())).into()

@@ -1,6 +1,6 @@
 //! What a node and its engine tell each other of series.
 
-use super::{documents::Document, rules::Vote, state::Series};
+use super::{deposits::Deposits, documents::Document, rules::Vote, state::Series};
 use crate::decisions::Decisions;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +26,8 @@ pub struct SeriesStatus {
     pub all: BTreeMap<String, Arc<Series>>,
     /// Every bank's decisions, among which are the orders.
     pub decisions: Decisions,
+    /// The orders' long tables.
+    pub deposits: Deposits,
     /// The documents that it is fetching.
     pub missing: BTreeSet<Digest>,
     /// By prefix, why the candidate cannot come into force.

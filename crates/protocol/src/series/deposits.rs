@@ -1,38 +1,46 @@
 //! Deposits: the long tables of standing orders, which every member keeps once for all banks.
 //!
 //! An order's [record](crate::records) must bring it back after a lost disk, and every member stores every bank's.
-//! So the record of an order with long tables names them by their digest. Members keep that document for as long as
-//! any order names it, and say so in the log. Once a quorum has, it is *secure*: no party is caught up without it.
+//! So the record of an order with long tables names them by their digest. Its bank states their length in the log,
+//! within its room. Members keep that document for as long as the order names it, and say so in the log. Once a quorum
+//! has, it is *secure*: no party that starts later is caught up without it.
+//!
 //! Deposits outlast rosters, so they know banks by their names.
 
 use super::state::Order;
-use crate::{Rejected, decisions::Decisions};
+use crate::{
+    MAX_DEPOSITED, MAX_TABLES, MIN_DEPOSIT, Rejected,
+    decisions::{Decisions, Subject, Value},
+};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tidewater_base::{Committee, Digest, Roster};
 
-/// A shorter document goes in each bank's record.
-pub const MIN_DEPOSIT: usize = 1 << 20;
-
-/// The documents that have the orders' tables, long or not.
+/// All deposits.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Deposits {
-    /// By the orders' prefix and the document's digest.
-    pub(super) all: BTreeMap<(String, Digest), Deposit>,
-    /// How many there have been.
-    count: u64,
+    /// By their numbers, which votes name. Members drop a document that is no deposit any more, so their word must
+    /// not count once it is one again.
+    pub(super) all: BTreeMap<u64, Arc<Deposit>>,
+    /// The last number.
+    pub(super) count: u64,
     /// How many of the holders may lie.
     t: usize,
 }
 
-/// One document.
+/// The tables of some orders of one prefix.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Deposit {
-    /// Its name in votes. Members drop a document that no order names, so their word must not count once it is named again.
-    pub number: u64,
-    /// The banks whose orders name it.
-    pub owners: BTreeSet<String>,
-    /// The members that have saved it, if it is long.
+pub struct Deposit {
+    pub(super) prefix: String,
+    pub(super) digest: Digest,
+    /// The length that its owners have stated. A liar's other length for the same tables makes another deposit.
+    pub(super) len: usize,
+    /// The banks whose room it takes.
+    pub(super) owners: BTreeSet<String>,
+    /// The members that have saved it, and found it of that length.
     pub holders: BTreeSet<String>,
     /// Whether a quorum has saved it, and every roster since has kept an honest holder.
     pub is_secure: bool,
@@ -45,20 +53,65 @@ impl Order {
     }
 }
 
+impl Decisions {
+    /// The digest of the tables of a bank's order, long or not.
+    fn tables_of(&self, bank: &str, prefix: &str) -> Option<Digest> {
+        let decision = self.get(bank, &Subject::Order(prefix.to_owned()))?;
+        match decision.value {
+            Value::Order(order) if !decision.ended => order.deposit(),
+            _ => None,
+        }
+    }
+}
+
 impl Deposits {
     /// None, in a first roster.
     pub(crate) fn new(committee: Committee) -> Self {
         Self { t: committee.t(), ..Self::default() }
     }
 
-    /// How many members have saved a document for the orders of this prefix.
-    pub fn holders(&self, prefix: &str, digest: Digest) -> usize {
-        self.all.get(&(prefix.into(), digest)).map_or(0, |deposit| deposit.holders.len())
+    fn owned_by(&self, bank: &str) -> impl Iterator<Item = &Deposit> {
+        self.all.values().map(Arc::as_ref).filter(move |deposit| deposit.owners.contains(bank))
     }
 
-    /// Whether no party is caught up without that document.
-    pub fn is_secure(&self, prefix: &str, digest: Digest) -> bool {
-        self.all.get(&(prefix.into(), digest)).is_some_and(|deposit| deposit.is_secure)
+    /// The deposit of a bank's order, if it has one with this digest.
+    pub fn of(&self, bank: &str, prefix: &str, digest: Digest) -> Option<&Deposit> {
+        self.owned_by(bank).find(|deposit| deposit.prefix == prefix && deposit.digest == digest)
+    }
+
+    /// The bytes that a bank's other orders leave for the tables of this prefix.
+    pub fn room(&self, bank: &str, prefix: &str) -> usize {
+        let others = self.owned_by(bank).filter(|deposit| deposit.prefix != prefix);
+        MAX_DEPOSITED.saturating_sub(others.map(|deposit| deposit.len).sum())
+    }
+
+    /// Why a bank's word on its tables would not count.
+    pub(super) fn admit(
+        &self,
+        decisions: &Decisions,
+        (bank, prefix): (&str, &str),
+        (digest, len): (Digest, usize),
+    ) -> Result<(), Rejected> {
+        Rejected::Malformed.unless((MIN_DEPOSIT..=MAX_TABLES).contains(&len))?;
+        Rejected::WrongPhase.unless(decisions.tables_of(bank, prefix) == Some(digest))?;
+        Rejected::Repeated.unless(self.of(bank, prefix, digest).is_none())?;
+        Rejected::Full.unless(len <= self.room(bank, prefix))
+    }
+
+    pub(super) fn note_owner(
+        &mut self,
+        decisions: &Decisions,
+        (bank, prefix): (&str, &str),
+        (digest, len): (Digest, usize),
+    ) -> Result<(), Rejected> {
+        self.admit(decisions, (bank, prefix), (digest, len))?;
+        let is_alike = |it: &Deposit| (&*it.prefix, it.digest, it.len) == (prefix, digest, len);
+        let alike = self.all.iter().find_map(|(number, it)| is_alike(it).then_some(*number));
+        self.count += u64::from(alike.is_none());
+        let new = || Deposit { prefix: prefix.into(), digest, len, ..Deposit::default() }.into();
+        let deposit = self.all.entry(alike.unwrap_or(self.count)).or_insert_with(new);
+        Arc::make_mut(deposit).owners.insert(bank.to_owned());
+        Ok(())
     }
 
     pub(super) fn note_holder(
@@ -66,8 +119,7 @@ impl Deposits {
         (bank, committee): (&str, Committee),
         number: u64,
     ) -> Result<(), Rejected> {
-        let deposit = self.all.values_mut().find(|deposit| deposit.number == number);
-        let deposit = deposit.ok_or(Rejected::WrongPhase)?;
+        let deposit = Arc::make_mut(self.all.get_mut(&number).ok_or(Rejected::WrongPhase)?);
         Rejected::Repeated.unless(deposit.holders.insert(bank.to_owned()))?;
         deposit.is_secure |= deposit.holders.len() >= committee.quorum();
         Ok(())
@@ -77,10 +129,10 @@ impl Deposits {
     ///
     /// Since 2t+1 members stay, so do over t of any quorum. Fewer holders could all be liars, and nobody must wait for those.
     pub(super) fn begin(&mut self, roster: &Roster) {
-        let is_member = |bank: &String| roster.names().any(|name| name == *bank);
-        for deposit in self.all.values_mut() {
-            deposit.owners.retain(is_member);
-            deposit.holders.retain(is_member);
+        let members = BTreeSet::from_iter(roster.names());
+        for deposit in self.all.values_mut().map(Arc::make_mut) {
+            deposit.owners.retain(|bank| members.contains(bank));
+            deposit.holders.retain(|bank| members.contains(bank));
             deposit.is_secure &= deposit.holders.len() > self.t;
             // Those who have said so already do not say it again.
             deposit.is_secure |= deposit.holders.len() >= roster.committee().quorum();
@@ -89,22 +141,12 @@ impl Deposits {
         self.t = roster.committee().t();
     }
 
-    /// Makes those of a prefix the ones that its orders name.
+    /// Drops the owners whose orders of this prefix no longer name their deposits.
     pub(super) fn follow(&mut self, decisions: &Decisions, prefix: &str) {
-        let mut named = BTreeMap::<Digest, BTreeSet<String>>::new();
-        for (bank, _, order) in decisions.orders(prefix) {
-            if let Some(digest) = order.deposit() {
-                named.entry(digest).or_default().insert(bank.to_owned());
-            }
+        for deposit in self.all.values_mut().filter(|deposit| deposit.prefix == prefix) {
+            let Deposit { digest, owners, .. } = Arc::make_mut(deposit);
+            owners.retain(|bank| decisions.tables_of(bank, prefix) == Some(*digest));
         }
-        let Self { all, count, .. } = self;
-        all.retain(|(own, digest), _| own != prefix || named.contains_key(digest));
-        for (digest, owners) in named {
-            let new = || {
-                *count += 1;
-                Deposit { number: *count, ..Deposit::default() }
-            };
-            all.entry((prefix.into(), digest)).or_insert_with(new).owners = owners;
-        }
+        self.all.retain(|_, deposit| !deposit.owners.is_empty());
     }
 }

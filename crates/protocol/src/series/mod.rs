@@ -31,7 +31,7 @@ mod tests;
 
 pub use api::{Command, SeriesStatus};
 pub use day::Day;
-pub use deposits::{Deposits, MIN_DEPOSIT};
+pub use deposits::{Deposit, Deposits};
 pub use documents::{DOCUMENTS, Document};
 pub use publishing::Publishing;
 pub use rules::Vote;

@@ -42,6 +42,8 @@ pub enum Vote {
     Refuse(String, [Digest; 2]),
     /// The author has saved the [deposit](super::Deposits) of this number.
     HoldsDeposit(u64),
+    /// The tables of the author's order have this digest and length, and members are to keep them.
+    Deposit(Digest, usize),
 }
 
 impl Decisions {
@@ -174,8 +176,14 @@ impl Ledger {
         Rejected::WrongPhase.unless(self.takes_decisions())?;
         let (bank, committee) = (&roster.cards()[author].name, roster.committee());
         // An order has its deposit before any terms are in force.
-        if let Vote::HoldsDeposit(number) = vote {
-            return self.deposits.note_holder((bank, committee), number);
+        match vote {
+            Vote::Deposit(digest, len) => {
+                return self.deposits.note_owner(&self.decisions, (bank, prefix), (digest, len));
+            }
+            Vote::HoldsDeposit(number) => {
+                return self.deposits.note_holder((bank, committee), number);
+            }
+            _ => {}
         }
         let series = Arc::make_mut(self.series.get_mut(prefix).ok_or(Rejected::WrongPhase)?);
         let had_version = series.in_force().is_some();
@@ -214,7 +222,9 @@ impl Ledger {
                 Rejected::WrongPhase.unless(!self.names.contains(&name))?;
                 series.refuse(bank, &name, tables)?;
             }
-            Vote::HoldsDeposit(_) => unreachable!("it is no vote on a series in force"),
+            Vote::HoldsDeposit(_) | Vote::Deposit(..) => {
+                unreachable!("it is no vote on a series in force")
+            }
         }
         series.mend_nights(committee.t(), |name| !self.names.contains(name));
         // Banks may have called a night when these terms were in force before.

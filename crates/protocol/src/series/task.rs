@@ -4,17 +4,20 @@
 use super::{
     api::{Command, SeriesStatus},
     check::Checked,
-    deposits::MIN_DEPOSIT,
+    deposits::Deposit,
     documents::{DOCUMENTS, Document},
     rules::Vote,
     state::{Candidate, Series},
 };
 use crate::{
-    Ledger, MAX_DOCUMENT, MAX_TABLES, Request, Resources,
+    Ledger, MAX_DOCUMENT, MAX_TABLES, MIN_DEPOSIT, Request, Resources,
     context::{chores::Awaited, cx::Cx, pursuit::Pursuit, waits::Wait},
+    decisions::{Subject, Value},
 };
+use bytes::Bytes;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 use tidewater_base::{Digest, Disk, PartySet};
@@ -24,8 +27,6 @@ const MAX_HELD: usize = 4;
 /// The bytes of a series' publications that are kept for reviews. They are in no session's charge, so they must
 /// stay small beside any disk. All of the usual size fit.
 pub(super) const MAX_LISTED_BYTES: usize = MAX_HELD * MAX_TABLES;
-/// No further deposit of a bank's is fetched while its others take more than this.
-const MAX_DEPOSITED_BYTES: usize = 3 * MAX_TABLES;
 /// A test run tries each series on its tables, so no version comes from this long before.
 const BEFORE_A_SWITCH: Duration = Duration::from_secs(600);
 const TOO_LARGE: &str = "its night needs more disk or memory than a quorum's nodes have";
@@ -45,6 +46,10 @@ pub(crate) struct Editor {
     rests_until: Duration,
     /// The same for each bank's deposits.
     deposits_rest_until: BTreeMap<String, Duration>,
+    /// The searches for deposits, by their numbers.
+    deposit_pursuits: BTreeMap<u64, Pursuit>,
+    /// The number of the last deposit at its first turn. A later one has its quorum without this party's lost disks.
+    last_awaited: Option<u64>,
 }
 
 struct Check {
@@ -77,11 +82,11 @@ impl Ledger {
     /// Whether a bank has said that it has a document.
     fn holds(&self, bank: &str, digest: Digest) -> bool {
         let mut listed = self.series.values().flat_map(|series| &series.publications);
-        let mut deposits = self.deposits.all.iter();
+        let mut deposits = self.deposits.all.values();
         listed.any(|it| {
             it.publication.tables == digest
                 && (it.carriers.contains(bank) || it.reviewers.contains(bank))
-        }) || deposits.any(|((_, own), it)| *own == digest && it.holders.contains(bank))
+        }) || deposits.any(|it| it.digest == digest && it.holders.contains(bank))
     }
 }
 
@@ -89,7 +94,7 @@ impl Editor {
     pub fn load(disk: &mut dyn Disk) -> Self {
         let (lengths, pursuits, held, checks, lacks_listed, rests_until) = Default::default();
         let stored = DOCUMENTS.keys(disk).into_iter().collect();
-        let deposits_rest_until = BTreeMap::new();
+        let (deposits_rest_until, deposit_pursuits, last_awaited) = Default::default();
         Self {
             stored,
             lengths,
@@ -99,6 +104,8 @@ impl Editor {
             lacks_listed,
             rests_until,
             deposits_rest_until,
+            deposit_pursuits,
+            last_awaited,
         }
     }
 
@@ -143,6 +150,7 @@ impl Editor {
         SeriesStatus {
             all: ledger.series.clone(),
             decisions: ledger.decisions.clone(),
+            deposits: ledger.deposits.clone(),
             missing: self.missing().copied().collect(),
             objections: self.checks.iter().filter_map(objection).collect(),
         }
@@ -156,7 +164,6 @@ impl Editor {
         self.checks.retain(|prefix, _| ledger.series.contains_key(prefix));
         let mut wanted = BTreeSet::from_iter(ledger.documents_in_use().chain(self.held.clone()));
         self.lacks_listed = false;
-        wanted.extend(self.for_deposits(cx));
         for (prefix, series) in &ledger.series {
             wanted.extend(self.for_reviews(cx, prefix, series));
             wanted.extend(series.carried.map(|it| it.terms));
@@ -171,6 +178,8 @@ impl Editor {
         }
         self.pursuits.retain(|digest, _| wanted.contains(digest) && !self.stored.contains(digest));
         (&wanted - &self.stored).into_iter().for_each(|digest| self.fetch(cx, digest));
+        wanted.extend(self.own_deposits(cx));
+        wanted.extend(self.for_deposits(cx));
         if cx.thorough {
             let spent = self.stored.extract_if(.., |digest| !wanted.contains(digest));
             spent.for_each(|digest| DOCUMENTS.remove(cx.disk, &digest));
@@ -184,60 +193,86 @@ impl Editor {
         self.stored.contains(&digest).then(|| *self.lengths.entry(digest).or_insert_with(read))
     }
 
-    /// The deposits to keep or to fetch. It tells the ledger which it has.
-    fn for_deposits(&mut self, cx: &mut Cx) -> Vec<Digest> {
-        let (mut kept, mut lacking) = (Vec::new(), Vec::new());
-        let (mut taken, bank) =
-            (BTreeMap::<&String, usize>::new(), &cx.identity.roster.cards()[cx.me].name);
-        for ((prefix, digest), deposit) in &cx.ledger.deposits.all {
-            let len = match self.len(cx, *digest) {
-                Some(len) if len < MIN_DEPOSIT => {
-                    // A liar has vouched for it. Dropped, it would be fetched again in each of its owner's turns.
-                    kept.extend((!deposit.holders.is_empty()).then_some(*digest));
-                    continue;
+    /// The long tables of this bank's orders. It tells the ledger their lengths.
+    fn own_deposits(&mut self, cx: &mut Cx) -> Vec<Digest> {
+        let (ledger, bank) = (cx.ledger, &cx.identity.roster.cards()[cx.me].name);
+        let mut kept = Vec::new();
+        for (subject, decision) in ledger.decisions.of(bank).iter().filter(|(_, it)| !it.ended) {
+            if let (Subject::Order(prefix), Value::Order(order)) = (subject, decision.value)
+                && let Some(digest) = order.deposit()
+                && ledger.deposits.of(bank, prefix, digest).is_none()
+                && let Some(len @ MIN_DEPOSIT..) = self.len(cx, digest)
+            {
+                kept.push(digest);
+                let admitted =
+                    ledger.deposits.admit(&ledger.decisions, (bank, prefix), (digest, len));
+                if admitted.is_ok() && ledger.takes_decisions() {
+                    cx.vote(crate::Vote::Series(prefix.clone(), Vote::Deposit(digest, len)));
                 }
-                Some(len) => len,
-                None if deposit.holders.is_empty() => continue,
-                None if self.pursuits.contains_key(digest) => MAX_TABLES,
-                None => {
-                    lacking.push((*digest, deposit));
-                    continue;
-                }
-            };
-            kept.push(*digest);
-            deposit.owners.iter().for_each(|owner| *taken.entry(owner).or_default() += len);
-            if !self.stored.contains(digest) {
-                self.lacks_listed |= deposit.is_secure;
-            } else if !deposit.holders.contains(bank) && cx.ledger.takes_decisions() {
-                // The next roster counts only the holders that the ledger knows of.
-                self.lacks_listed |= deposit.is_secure;
-                cx.vote(crate::Vote::Series(prefix.clone(), Vote::HoldsDeposit(deposit.number)));
-            }
-        }
-        for (digest, deposit) in lacking {
-            // Liars may name any tables, and others again and again. So one of the owners must answer for it.
-            let has_room = |owner: &&String| {
-                taken.get(owner).is_none_or(|bytes| *bytes <= MAX_DEPOSITED_BYTES)
-            };
-            let rested_at =
-                |owner: &String| self.deposits_rest_until.get(owner).copied().unwrap_or_default();
-            let first =
-                deposit.owners.iter().filter(has_room).map(|owner| (rested_at(owner), owner)).min();
-            let is_owed = deposit.is_secure;
-            self.lacks_listed |= is_owed;
-            match first {
-                _ if is_owed => kept.push(digest),
-                Some((at, owner)) if at <= cx.now() => {
-                    self.deposits_rest_until
-                        .insert(owner.clone(), cx.now() + cx.wait(Wait::Deposit));
-                    *taken.entry(owner).or_default() += MAX_TABLES;
-                    kept.push(digest);
-                }
-                Some((at, _)) => cx.wake_at(at),
-                None => {}
             }
         }
         kept
+    }
+
+    /// The deposits to keep. It fetches those that it lacks, and tells the ledger which it has.
+    fn for_deposits(&mut self, cx: &mut Cx) -> Vec<Digest> {
+        let (deposits, bank) = (&cx.ledger.deposits, &cx.identity.roster.cards()[cx.me].name);
+        let last_awaited = *self.last_awaited.get_or_insert(deposits.count);
+        let is_lacking = |it: &Arc<Deposit>| !self.stored.contains(&it.digest);
+        self.deposit_pursuits.retain(|number, _| deposits.all.get(number).is_some_and(is_lacking));
+        let mut kept = Vec::new();
+        for (&number, deposit) in &deposits.all {
+            let is_holder = deposit.holders.contains(bank);
+            let is_awaited = deposit.is_secure && (is_holder || number <= last_awaited);
+            if !self.stored.contains(&deposit.digest) {
+                self.lacks_listed |= is_awaited;
+                self.fetch_deposit(cx, number, deposit, is_awaited);
+            } else if !is_holder {
+                let len = self.len(cx, deposit.digest);
+                // Its owner has lied. Shorter tables are kept, or they would be fetched again and again.
+                if len > Some(deposit.len) {
+                    continue;
+                }
+                if len == Some(deposit.len) && cx.ledger.takes_decisions() {
+                    // The next roster counts only the holders that the ledger knows of.
+                    self.lacks_listed |= is_awaited;
+                    cx.vote(crate::Vote::Series(
+                        deposit.prefix.clone(),
+                        Vote::HoldsDeposit(number),
+                    ));
+                }
+            }
+            kept.push(deposit.digest);
+        }
+        kept
+    }
+
+    /// Asks a deposit's holders for it. Liars may deposit again and again, so one that is not awaited takes an owner's turn.
+    fn fetch_deposit(&mut self, cx: &mut Cx, number: u64, deposit: &Deposit, is_awaited: bool) {
+        let &Deposit { digest, len, .. } = deposit;
+        let is_new = !self.deposit_pursuits.contains_key(&number);
+        // A series may need the same document.
+        if is_new && self.pursuits.contains_key(&digest) {
+            return;
+        }
+        if is_new && !is_awaited {
+            let rested_at =
+                |owner| self.deposits_rest_until.get(owner).copied().unwrap_or_default();
+            let first = deposit.owners.iter().map(|owner| (rested_at(owner), owner)).min();
+            let (at, owner) = first.expect("a deposit ends with its last owner");
+            if at > cx.now() {
+                return cx.wake_at(at);
+            }
+            self.deposits_rest_until.insert(owner.clone(), cx.now() + rest(cx, len));
+        }
+        let holds =
+            |party: &usize| deposit.holders.contains(&cx.identity.roster.cards()[*party].name);
+        let holders = cx.others().iter().filter(holds).collect();
+        let (pursuit, request) =
+            (self.deposit_pursuits.entry(number).or_default(), Request::Deposit(digest, len));
+        if let Some(found) = pursuit.answer(cx, request, holders, len, hashing_to(digest)) {
+            self.save(cx, digest, found);
+        }
     }
 
     /// The tables of the newest publications that fit, and of those that this bank has reviewed. It tells the
@@ -282,14 +317,19 @@ impl Editor {
         let holders = if holders.is_empty() { untried } else { holders };
         let is_terms = cx.ledger.series.values().any(|series| series.terms.digest == digest);
         let max_len = if is_terms { MAX_DOCUMENT } else { MAX_TABLES };
-        let check = |bytes| Some(Document(bytes)).filter(|it| it.digest() == digest);
-        if let Some(found) = pursuit.answer(cx, Request::Series(digest), holders, max_len, check) {
-            self.rests_until = self.rests_until.max(cx.now()) + rest(cx, &found);
-            DOCUMENTS.put_bytes(cx.disk, &digest, found.0);
-            self.stored.insert(digest);
-            self.pursuits.remove(&digest);
-            cx.again();
+        if let Some(found) =
+            pursuit.answer(cx, Request::Series(digest), holders, max_len, hashing_to(digest))
+        {
+            self.rests_until = self.rests_until.max(cx.now()) + rest(cx, found.0.len());
+            self.save(cx, digest, found);
         }
+    }
+
+    fn save(&mut self, cx: &mut Cx, digest: Digest, found: Document) {
+        DOCUMENTS.put_bytes(cx.disk, &digest, found.0);
+        self.stored.insert(digest);
+        self.pursuits.remove(&digest);
+        cx.again();
     }
 
     /// Takes a candidate's check a step on. It gives the documents that it waits for, if it does.
@@ -336,7 +376,8 @@ impl Editor {
             self.stored = DOCUMENTS.keys(cx.disk).into_iter().collect();
             return Some(digests);
         };
-        let rest = if candidate.is_review { Duration::ZERO } else { rest(cx, &documents[2]) };
+        let rest =
+            if candidate.is_review { Duration::ZERO } else { rest(cx, documents[2].0.len()) };
         let rests_until = cx.now() + rest;
         let members = Vec::from_iter(cx.identity.roster.cards().iter().map(|it| it.name.clone()));
         let (own, limits) = (candidate.clone(), cx.limits.clone());
@@ -349,9 +390,14 @@ impl Editor {
     }
 }
 
-/// The pause after the work on a document.
-fn rest(cx: &Cx, document: &Document) -> Duration {
-    cx.wait(Wait::Version) * (1 + (document.0.len() >> 20) as u32)
+/// Takes only the document with this digest.
+fn hashing_to(digest: Digest) -> impl Fn(Bytes) -> Option<Document> {
+    move |bytes| Some(Document(bytes)).filter(|it| it.digest() == digest)
+}
+
+/// The pause after the work on a document of this length.
+fn rest(cx: &Cx, len: usize) -> Duration {
+    cx.wait(Wait::Version) * (1 + (len >> 20) as u32)
 }
 
 /// Whether a new version may come now. None does around the switch to a staged release.

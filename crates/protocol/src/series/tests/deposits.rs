@@ -1,37 +1,64 @@
 //! The long tables of orders that no quorum shares.
 
 use super::*;
-use crate::{MAX_ORDERS, MAX_TABLES, Request, bench::set};
+use crate::{MAX_ORDERS, MAX_TABLES, MIN_DEPOSIT, Request, bench::set};
+use std::time::Duration;
 use tidewater_base::Identity;
 
-/// Bank 0 alone has an order, whose fixed tables have this label and are long.
-fn ordered(rig: &mut Rig, label: &str) -> (Digest, Document) {
+const OWNER: &str = "bank-000";
+
+/// These banks have an order, whose fixed tables have this label and are long.
+fn order_long(rig: &mut Rig, banks: Range<usize>, label: &str) -> (Digest, Document) {
     let axes = [("cell".into(), vec![label.repeat(MIN_DEPOSIT)])].into();
     let job = Job { axes, ..Job::default() }.into();
     rig.terms = StandingTerms { job, publishing: None, ..rig.terms.clone() };
-    rig.order(0..1, None);
+    rig.order(banks, None);
     (rig.terms.id().digest, Document::of(&rig.terms))
+}
+
+/// Bank 0 alone has such an order, and has stated its length. Gives the request for its tables.
+fn ordered(rig: &mut Rig, label: &str) -> (Request, Document) {
+    let (digest, document) = order_long(rig, 0..1, label);
+    assert_eq!(rig.cast(0..1, Vote::Deposit(digest, document.0.len())), []);
+    (Request::Deposit(digest, document.0.len()), document)
+}
+
+/// Gives bank 0 an order with these tables, under a prefix of their own.
+fn order_other(rig: &mut Rig, tables: Digest) -> String {
+    let prefix = format!("n{}", tables.0[0]);
+    let order = Order { document: tables, terms: rig.terms.id(), tables: Some(tables) };
+    let decision = Decision::start(Revision::FIRST, Value::Order(order));
+    assert_eq!(rig.bench.decide(0..1, Subject::Order(prefix.clone()), decision), None);
+    prefix
+}
+
+/// A member that has had its first turn.
+fn started(rig: &Rig, party: usize) -> (Station, Editor) {
+    let mut station = Station::new(&rig.bench, party);
+    let mut editor = Editor::load(&mut station.disk);
+    turn(&mut station, rig, &mut editor);
+    (station, editor)
 }
 
 #[test]
 fn a_member_keeps_an_orders_long_tables_while_it_stands_and_is_not_current_without_a_quorums() {
     let mut rig = Rig::new(terms(Disclosure::Groups, ""));
-    let (digest, document) = ordered(&mut rig, "a");
-    let mut station = Station::new(&rig.bench, 6);
-    let mut editor = Editor::load(&mut station.disk);
+    let (request, document) = ordered(&mut rig, "a");
+    let (mut station, mut editor) = started(&rig, 6);
     for (holders, asked, is_current) in [(0..0, 0, true), (0..1, 1, true), (1..5, 1, false)] {
         assert_eq!(rig.cast(holders, Vote::HoldsDeposit(1)), []);
         turn(&mut station, &rig, &mut editor);
-        assert_eq!(station.asks(Request::Series(digest)), set(0..asked));
+        assert_eq!(station.asks(request.clone()), set(0..asked));
         assert_eq!(editor.is_current(&rig.bench.ledger), is_current);
     }
-    station.hear_on(0, Request::Series(digest), document.0);
+    station.hear_on(0, request, document.0.clone());
     (0..2).for_each(|_| turn(&mut station, &rig, &mut editor));
     assert!(!editor.is_current(&rig.bench.ledger), "the next roster would not count it");
     assert_eq!(station.io.votes.len(), 1);
-    assert_eq!(rig.cast(6..7, Vote::HoldsDeposit(1)), []);
+    station.order(&mut rig.bench);
     turn(&mut station, &rig, &mut editor);
-    assert!(editor.is_current(&rig.bench.ledger) && DOCUMENTS.contains(&mut station.disk, &digest));
+    assert!(editor.is_current(&rig.bench.ledger));
+    assert!(DOCUMENTS.contains(&mut station.disk, &document.digest()));
 
     ordered(&mut rig, "b");
     turn(&mut station, &rig, &mut editor);
@@ -39,99 +66,142 @@ fn a_member_keeps_an_orders_long_tables_while_it_stands_and_is_not_current_witho
 }
 
 #[test]
+fn a_bank_states_the_length_of_its_own_tables_and_then_holds_them() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let (digest, document) = order_long(&mut rig, 0..1, "a");
+    let (mut station, mut editor) = started(&rig, 0);
+    station.bare_turn(&rig.bench, |cx| editor.command(cx, Command::Keep(document.clone())));
+    for holders in 0..2 {
+        turn(&mut station, &rig, &mut editor);
+        station.order(&mut rig.bench);
+        let deposit = rig.bench.ledger.deposits.of(OWNER, PREFIX, digest).unwrap();
+        assert_eq!((deposit.len, deposit.holders.len()), (document.0.len(), holders));
+    }
+}
+
+#[test]
 fn a_word_on_tables_counts_no_more_once_members_may_have_dropped_them() {
     let mut rig = Rig::new(terms(Disclosure::Groups, ""));
-    let [digest, ..] = ["a", "b", "a"].map(|label| ordered(&mut rig, label).0);
+    let [digest, ..] = ["a", "b", "a"].map(|label| ordered(&mut rig, label).1.digest());
     assert_eq!(rig.cast(0..1, Vote::HoldsDeposit(1)), [Rejected::WrongPhase]);
     assert_eq!(rig.cast(1..2, Vote::HoldsDeposit(3)), []);
-    assert_eq!(rig.bench.ledger.deposits.holders(PREFIX, digest), 1);
+    let deposit = rig.bench.ledger.deposits.of(OWNER, PREFIX, digest).unwrap();
+    assert_eq!(deposit.holders, ["bank-001".into()].into());
 }
 
 #[test]
-fn a_bank_that_changes_its_tables_again_and_again_is_made_to_wait() {
+fn a_bank_that_changes_its_tables_again_and_again_waits_a_second_for_each_mib() {
     let mut rig = Rig::new(terms(Disclosure::Groups, ""));
-    let mut station = Station::new(&rig.bench, 6);
-    let mut editor = Editor::load(&mut station.disk);
-    for (number, label, asked) in [(1, "a", set([0])), (2, "b", set([]))] {
-        let digest = ordered(&mut rig, label).0;
-        rig.cast(0..1, Vote::HoldsDeposit(number));
+    let (mut station, mut editor) = started(&rig, 6);
+    let digest = order_long(&mut rig, 0..1, "a").0;
+    assert_eq!(rig.cast(0..1, Vote::Deposit(digest, MAX_TABLES)), []);
+    assert_eq!(rig.cast(0..1, Vote::HoldsDeposit(1)), []);
+    turn(&mut station, &rig, &mut editor);
+    assert_eq!(station.asks(Request::Deposit(digest, MAX_TABLES)), set([0]));
+
+    let request = ordered(&mut rig, "b").0;
+    assert_eq!(rig.cast(0..1, Vote::HoldsDeposit(2)), []);
+    for (seconds, asked) in [(255, set([])), (5, set([0]))] {
+        station.now += Duration::from_secs(seconds);
         turn(&mut station, &rig, &mut editor);
-        assert_eq!(station.asks(Request::Series(digest)), asked);
+        assert_eq!(station.asks(request.clone()), asked);
     }
-    station.now += std::time::Duration::from_secs(60);
-    turn(&mut station, &rig, &mut editor);
-    assert_eq!(station.asks(Request::Series(rig.terms.id().digest)), set([0]));
 }
 
 #[test]
-fn a_liars_word_on_short_tables_takes_only_one_of_their_owners_turns() {
+fn liars_words_on_a_banks_short_tables_hold_up_none_of_its_long_ones() {
     let mut rig = Rig::new(terms(Disclosure::Groups, ""));
-    rig.terms.publishing = None;
-    rig.order(0..1, None);
-    let (request, document) = (Request::Series(rig.terms.id().digest), Document::of(&rig.terms));
-    assert!(document.0.len() < MIN_DEPOSIT);
-    assert_eq!(rig.cast(5..6, Vote::HoldsDeposit(1)), []);
-    let mut station = Station::new(&rig.bench, 6);
-    let mut editor = Editor::load(&mut station.disk);
+    let (mut station, mut editor) = started(&rig, 6);
+    for number in 1..MAX_ORDERS as u8 {
+        let tables = Digest([number; 32]);
+        let prefix = order_other(&mut rig, tables);
+        for vote in [Vote::Deposit(tables, MAX_TABLES), Vote::HoldsDeposit(number.into())] {
+            let vote = crate::Vote::Series(prefix.clone(), vote);
+            assert_eq!(rig.bench.commit([(5, vote)]), [Rejected::WrongPhase]);
+        }
+    }
+    let request = ordered(&mut rig, "a").0;
+    assert_eq!(rig.cast(0..1, Vote::HoldsDeposit(1)), []);
     turn(&mut station, &rig, &mut editor);
-    station.hear_on(5, request, document.0);
-    turn(&mut station, &rig, &mut editor);
-
-    // Any change of the ledger has it drop what it does not want.
-    assert_eq!(rig.cast(4..5, Vote::HoldsDeposit(1)), []);
-    turn(&mut station, &rig, &mut editor);
-    station.now += std::time::Duration::from_secs(60);
-    turn(&mut station, &rig, &mut editor);
-    assert_eq!(editor.missing().count(), 0);
-    assert!(station.io.votes.is_empty());
+    assert_eq!(station.owed(), [(0, request)]);
 }
 
-/// Known issue 162. The member has the tables already, as fetching them would hash 2 GiB.
 #[test]
-#[should_panic(expected = "one bank's tables take")]
+fn a_false_length_gets_no_honest_word_and_keeps_no_longer_tables() {
+    for (off_by, is_kept) in [(-1, false), (1, true)] {
+        let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+        let (digest, document) = order_long(&mut rig, 0..2, "a");
+        let len = document.0.len();
+        assert_eq!(rig.cast(1..2, Vote::Deposit(digest, len.strict_add_signed(off_by))), []);
+        assert_eq!(rig.cast(1..2, Vote::Deposit(digest, len)), [Rejected::Repeated]);
+        assert_eq!(rig.cast(1..2, Vote::HoldsDeposit(1)), []);
+        let (mut station, mut editor) = started(&rig, 6);
+
+        assert_eq!(rig.cast(0..1, Vote::Deposit(digest, len)), []);
+        assert_eq!(rig.cast(0..1, Vote::HoldsDeposit(2)), []);
+        turn(&mut station, &rig, &mut editor);
+        station.hear_on(0, Request::Deposit(digest, len), document.0);
+        (0..2).for_each(|_| turn(&mut station, &rig, &mut editor));
+        station.order(&mut rig.bench);
+        let holds = |number| rig.bench.ledger.deposits.all[&number].holders.contains("bank-006");
+        assert_eq!([1, 2].map(holds), [false, true]);
+
+        order_long(&mut rig, 0..1, "b");
+        turn(&mut station, &rig, &mut editor);
+        assert_eq!(DOCUMENTS.contains(&mut station.disk, &digest), is_kept);
+    }
+}
+
+/// The member has the tables already, as fetching them would hash 2 GiB.
+#[test]
 fn one_banks_long_tables_stay_within_the_room_for_its_records() {
     let mut rig = Rig::new(terms(Disclosure::Groups, ""));
     let mut station = Station::new(&rig.bench, 6);
     let largest = bytes::Bytes::from(vec![0; MAX_TABLES]);
+    let mut rejected = Vec::new();
     for number in 1..=MAX_ORDERS as u8 {
-        let (prefix, tables) = (format!("n{number}"), Digest([number; 32]));
+        let tables = Digest([number; 32]);
         DOCUMENTS.put_bytes(&mut station.disk, &tables, largest.clone());
-        let order = Order { document: tables, terms: rig.terms.id(), tables: Some(tables) };
-        let decision = Decision::start(Revision::FIRST, Value::Order(order));
-        assert_eq!(rig.bench.decide(0..1, Subject::Order(prefix.clone()), decision), None);
-        let vote = crate::Vote::Series(prefix, Vote::HoldsDeposit(number.into()));
-        assert_eq!(rig.bench.commit((0..5).map(|bank| (bank, vote.clone()))), []);
+        let prefix = order_other(&mut rig, tables);
+        let vote = |vote| crate::Vote::Series(prefix.clone(), vote);
+        rejected.extend(rig.bench.commit([(0, vote(Vote::Deposit(tables, MAX_TABLES)))]));
+        rig.bench.commit((0..5).map(|bank| (bank, vote(Vote::HoldsDeposit(number.into())))));
     }
+    assert_eq!(rejected, [Rejected::Full; 4]);
     let mut editor = Editor::load(&mut station.disk);
     turn(&mut station, &rig, &mut editor);
     let bytes = (DOCUMENTS.keys(&mut station.disk).len() * largest.len()) as u64;
-    assert!(bytes <= rig.bench.limits.tuning.record_bytes, "one bank's tables take {bytes} bytes");
+    assert_eq!(bytes, crate::Limits::default().tuning.record_bytes);
 }
 
-/// Known issue 162. Each document comes only after the bank has replaced it, and faster members have the next.
+/// Each document comes only after the bank has replaced it, and faster members have the next.
 #[test]
-#[should_panic(expected = "it never caught up")]
 fn a_bank_that_keeps_changing_its_tables_cannot_keep_a_slow_member_from_catching_up() {
     let mut rig = Rig::new(terms(Disclosure::Groups, ""));
     let mut station = Station::new(&rig.bench, 6);
     let mut editor = Editor::load(&mut station.disk);
-    let mut has_caught_up = false;
     for (number, label) in (1..).zip(["a", "b", "c", "d"]) {
         ordered(&mut rig, label);
         assert_eq!(rig.cast(0..5, Vote::HoldsDeposit(number)), []);
         turn(&mut station, &rig, &mut editor);
-        has_caught_up |= editor.is_current(&rig.bench.ledger);
-        station.now += std::time::Duration::from_secs(10);
+        assert_eq!(editor.is_current(&rig.bench.ledger), number > 1);
+        station.now += Duration::from_secs(10);
     }
-    assert!(has_caught_up, "it never caught up");
+}
+
+#[test]
+fn a_member_is_not_current_without_later_tables_that_it_has_said_it_holds() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let (mut station, mut editor) = started(&rig, 6);
+    ordered(&mut rig, "a");
+    assert_eq!(rig.cast(2..7, Vote::HoldsDeposit(1)), []);
+    turn(&mut station, &rig, &mut editor);
+    assert!(!editor.is_current(&rig.bench.ledger));
 }
 
 /// Whether a member that starts on an empty disk is current after its first turn.
 fn is_current_on_an_empty_disk(rig: &Rig) -> bool {
-    let mut station = Station::new(&rig.bench, 3);
-    let mut editor = Editor::load(&mut station.disk);
-    turn(&mut station, rig, &mut editor);
-    editor.is_current(&rig.bench.ledger)
+    started(rig, 3).1.is_current(&rig.bench.ledger)
 }
 
 /// Starts a roster of these of the tests' banks, from the encoded state.
