@@ -2,11 +2,9 @@
 
 use crate::clearing::Night;
 use crate::harness::{Setup, job, plan_over, rng, run, thrifty};
-use crate::privacy::{Digits, is_even};
 use crate::stock::Masks;
-use crate::window::{ALERT, blinded, bound, edges, plan, run_exactly};
+use crate::window::{ALERT, LANES, assert_uniform_openings, bound, edges, plan, run_exactly};
 use rand::Rng;
-use tidewater_algebra::ring::Column;
 use tidewater_program::library::Disclosure;
 use tidewater_program::{Item, Plan};
 
@@ -98,35 +96,14 @@ fn no_alert_is_missed_whichever_digits_differ() {
     run_exactly(&plan_for(29, 4, &cases), &cases, &Setup::default());
 }
 
-/// Each number is tested alone, and beside each other one, so a mask that served twice would show. The first
-/// two figures differ from one within the limit by a multiple of p² and of p³.
+/// The first two figures differ from one within the limit by a multiple of p² and of p³.
 #[test]
 fn what_is_opened_is_uniform_and_the_last_value_is_zero_or_any_unit() {
-    const LANES: usize = 100;
     for (limit, two_high) in [(100, LANES as u64), (1000, 0)] {
+        let plan = plan_for(29, 4, &[(0, limit); LANES]);
+        assert_eq!(windows(&plan), [LANES as u64, two_high]);
         for x in [2 * 29 * 29, 29 * 29 * 29, limit + 1, -bound(29, 4), 7, -limit] {
-            let cases = [(x, limit); LANES];
-            let plan = plan_for(29, 4, &cases);
-            assert_eq!(windows(&plan), [LANES as u64, two_high]);
-            let (mut masked, mut last) = (Digits::default(), Vec::new());
-            for seed in 0..120 {
-                let run = run_exactly(&plan, &cases, &Setup { seed, ..Setup::default() });
-                let earlier: Vec<Column> = run.steps[..run.steps.len() - 1].concat();
-                masked.add(earlier.iter().flat_map(|column| column.chunks(LANES)));
-                last.extend(blinded(&run));
-            }
-            assert!(masked.0.len() > 12 && masked.look_uniform(29), "{x}");
-            if x.abs() <= limit {
-                assert!(last.iter().all(|&value| value == 0));
-                continue;
-            }
-            let with_next = last.chunks(2).map(|pair| (pair[0] - 1) * 28 + pair[1] - 1);
-            assert!(is_even(with_next, 28 * 28), "{x}");
-            for digit in &masked.0 {
-                let pairs =
-                    last.iter().zip(digit).map(|(unit, &at)| (unit - 1) * 29 + usize::from(at));
-                assert!(is_even(pairs, 28 * 29), "{x}");
-            }
+            assert!(assert_uniform_openings(&plan, (x, limit)) > 12);
         }
     }
 }

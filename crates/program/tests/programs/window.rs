@@ -10,6 +10,8 @@ use tidewater_program::library::{Disclosure, clearing};
 use tidewater_program::{Allowance, Item, Job, Plan, compile_over};
 
 pub const ALERT: &str = "output o[k]: integer = abs(x) > limit";
+/// The entries of a test of what is opened.
+pub const LANES: usize = 100;
 
 fn compile(job: Job, banks: usize, prime: u16, least_window: usize) -> Plan {
     let allowance = Allowance { least_window, ..Allowance::default() };
@@ -67,7 +69,7 @@ pub fn run_exactly(plan: &Plan, cases: &[(i128, i128)], setup: &Setup) -> Run {
 }
 
 /// What the last step opened, where all entries take one window.
-pub fn blinded(run: &Run) -> Vec<usize> {
+fn blinded(run: &Run) -> Vec<usize> {
     run.steps.last().unwrap()[0].plane(0).iter().map(|&value| value.into()).collect()
 }
 
@@ -121,7 +123,6 @@ fn a_window_of_over_twelve_leaves_gives_way_to_the_general_comparison() {
 /// A mask that served two of an entry's numbers would show their difference.
 #[test]
 fn any_two_numbers_that_an_entry_opens_are_independent() {
-    const LANES: usize = 100;
     for (limit, count) in [(100, 9), (1000, 12)] {
         let mut numbers = vec![Vec::new(); count];
         for seed in 0..120 {
@@ -162,35 +163,39 @@ fn no_alert_is_missed_whichever_digits_differ() {
     checked(29, 4, &cases, &Setup::default());
 }
 
+/// Runs an alert on one figure in each of `LANES` entries, under many masks. Each opened number is tested alone, and
+/// beside each other one, so a mask that served twice would show. It gives how many an entry opens before its last.
+pub fn assert_uniform_openings(plan: &Plan, (x, limit): (i128, i128)) -> usize {
+    let (mut masked, mut last) = (Digits::default(), Vec::new());
+    for seed in 0..120 {
+        let run = run_exactly(plan, &[(x, limit); LANES], &Setup { seed, ..Setup::default() });
+        let earlier: Vec<Column> = run.steps[..run.steps.len() - 1].concat();
+        masked.add(earlier.iter().flat_map(|column| column.chunks(LANES)));
+        last.extend(blinded(&run));
+    }
+    assert!(masked.look_uniform(29), "{x}");
+    if x.abs() <= limit {
+        assert!(last.iter().all(|&value| value == 0));
+        return masked.0.len();
+    }
+    let with_next = last.chunks(2).map(|pair| (pair[0] - 1) * 28 + pair[1] - 1);
+    assert!(is_even(with_next, 28 * 28), "{x}");
+    for digit in &masked.0 {
+        let pairs = last.iter().zip(digit).map(|(unit, &at)| (unit - 1) * 29 + usize::from(at));
+        assert!(is_even(pairs, 28 * 29), "{x}");
+    }
+    masked.0.len()
+}
+
 /// The first two figures differ from one within the limit by a multiple of p² and of p³. Testing two high
 /// digits at once would tell those apart, and a μ that served two entries would show their ratio.
 #[test]
 fn what_is_opened_is_uniform_and_the_last_value_is_zero_or_any_unit() {
-    const LANES: usize = 100;
-    for (limit, classes) in [(100, [LANES as u64, 0, 0]), (1000, [0, LANES as u64, 0])] {
+    for (limit, classes, numbers) in [(100, [1, 0, 0], 9), (1000, [0, 1, 0], 12)] {
+        let plan = plan(29, 4, vec![limit; LANES], ALERT);
+        assert_eq!(windows(&plan), classes.map(|class| class * LANES as u64));
         for x in [2 * 29 * 29, 29 * 29 * 29, limit + 1, -140_000, 7] {
-            let mut masked = Digits::default();
-            let mut last = Vec::new();
-            for seed in 0..120 {
-                let setup = Setup { seed, ..Setup::default() };
-                let (plan, run) = checked(29, 4, &[(x, limit); LANES], &setup);
-                assert_eq!(windows(&plan), classes);
-                let earlier: Vec<Column> = run.steps[..2].concat();
-                masked.add(earlier.iter().flat_map(|column| column.chunks(LANES)));
-                last.extend(blinded(&run));
-            }
-            assert!(masked.look_uniform(29), "{x}");
-            if x.abs() <= limit {
-                assert!(last.iter().all(|&value| value == 0));
-                continue;
-            }
-            let with_next = last.chunks(2).map(|pair| (pair[0] - 1) * 28 + pair[1] - 1);
-            assert!(is_even(with_next, 28 * 28), "{x}");
-            for digit in &masked.0 {
-                let pairs =
-                    last.iter().zip(digit).map(|(unit, &at)| (unit - 1) * 29 + usize::from(at));
-                assert!(is_even(pairs, 28 * 29), "{x}");
-            }
+            assert_eq!(assert_uniform_openings(&plan, (x, limit)), 4 + numbers);
         }
     }
 }
