@@ -152,17 +152,52 @@ fn a_mask_that_is_zero_changes_no_total() {
     }
 }
 
-/// Up to 32 banks that is a polynomial, and beyond them a comparison.
+fn digits(plan: &Plan) -> u64 {
+    plan.cost().multiplications_by_kind()["digits"]
+}
+
+/// Runs tests of one bank's amounts within these bounds, in a program with secret keys.
+fn assert_tests(low: i128, high: i128, amounts: &[i128], than: i128, setup: &Setup) -> Plan {
+    let source = format!(
+        "axis row secret 1  input listed[row]: integer in 0 .. 1  axis k = {}
+         input amount[k]: integer in {low} .. {high}  let x = sum(amount, bank)
+         output reaches[k]: integer = x >= {than}  output equals[k]: integer = x == {than}",
+        amounts.len()
+    );
+    let plan = plan(job(&source), 1);
+    let outcome = run(&plan, &vec![book(&[0], &[&[0], amounts].concat())], setup).outcome;
+    for (at, &x) in amounts.iter().enumerate() {
+        let found = ["reaches", "equals"].map(|name| values(&outcome, name)[at]);
+        assert_eq!(found, [x >= than, x == than].map(|is| Some(is.into())), "{x} and {than}");
+    }
+    plan
+}
+
+/// The degrees lie round each power of two, where the polynomial is cut another way. Past 256 it is a comparison.
+#[test]
+fn a_small_value_is_tested_rightly_at_each_degree() {
+    for degree in (1..=9).chain((4..=8).flat_map(|bits| [-1, 0, 1].map(|by| (1 << bits) + by))) {
+        for low in [0, -degree / 2, -degree] {
+            let amounts = Vec::from_iter(low..=low + degree);
+            for than in [low + 1, low + degree / 2, low + degree] {
+                let plan = assert_tests(low, low + degree, &amounts, than, &Setup::default());
+                let has_digits = plan.cost().multiplications_by_kind().contains_key("digits");
+                assert_eq!(has_digits, degree > 256, "{degree}");
+            }
+        }
+    }
+}
+
+/// That is a polynomial, which takes no mask of digits.
 #[test]
 fn a_count_of_holders_is_tested_rightly_at_each_value() {
     let outputs = "let count = matched(1, row)
         private output many[bank, row]: integer = count >= 3
         private output two[bank, row]: integer = count == 2
         private output near[bank, row]: integer = abs(count - 4) < 2";
-    for banks in [1, 2, 7, 32, 33] {
+    for banks in [1, 2, 7, 8, 33, 100] {
         let plan = plan(source(1, outputs), banks);
-        let has_masks = |plan: &Plan| plan.cost().multiplications_by_kind()["digits"];
-        assert_eq!(has_masks(&plan) > has_masks(&self::plan(source(1, TOTAL), banks)), banks > 32);
+        assert_eq!(digits(&plan), digits(&self::plan(source(1, TOTAL), banks)));
         for count in 1..=banks {
             let books = Vec::from_iter((0..banks).map(|bank| book(&[(bank < count).into()], &[0])));
             let outcome = match count == 3 {
