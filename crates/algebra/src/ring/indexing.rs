@@ -80,16 +80,15 @@ impl ColumnViewMut<'_> {
 }
 
 impl ColumnView<'_> {
-    /// These bits of one digit of each element. They must lie in one word of 16, and fit a byte. Of shares,
-    /// they are no shares.
+    /// These bits of one digit of each element. They must fit a byte. Of shares, they are no shares.
     pub fn bits(self, digit: usize, bits: std::ops::Range<u32>) -> Vec<u8> {
-        let (at, shift) = (bits.start as usize / 16, bits.start % 16);
-        assert!(bits.len() <= 8 && shift as usize + bits.len() <= 16, "no bits of one word");
+        assert!(bits.len() <= 8, "too many bits for a byte");
         let (plane, all) = (self.plane(digit), (1 << bits.len()) - 1);
-        let pick = |word: u16| (word >> shift & all) as u8;
-        match self.modulus().width() {
-            1 => plane.iter().map(|&word| pick(word)).collect(),
-            width => plane.chunks(width).map(|words| pick(words[at])).collect(),
+        match self.modulus().prime {
+            Prime::Small(_) => plane.iter().map(|&word| (word >> bits.start & all) as u8).collect(),
+            Prime::Mersenne61 => {
+                self.field().iter().map(|it| ((it.0 >> bits.start) as u16 & all) as u8).collect()
+            }
         }
     }
 

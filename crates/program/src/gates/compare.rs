@@ -66,11 +66,10 @@ impl Compare {
         };
         let tests: Vec<_> = tests.iter().map(test).collect();
         let whole = |(tree, &(_, fact))| Run { tree, last: mask.last_leaf(), fact };
-        let shape = Forest::shape(
-            base,
-            &[Run { tree: 0, last: mask.last_leaf(), fact: Fact::Greater }],
-            all * nodes[source].len,
-        );
+        // One that wraps has only tests for equality, whose joins cost so little that one level serves.
+        let fact = if nodes[source].range.is_some() { Fact::Greater } else { Fact::Differs };
+        let dearest = Run { tree: 0, last: mask.last_leaf(), fact };
+        let shape = Forest::shape(base, &[dearest], all * nodes[source].len);
         let forest = Forest::new(base, tests.iter().enumerate().map(whole).collect(), shape);
         Self { source, range, tests, mask, forest }
     }

@@ -8,7 +8,7 @@ use crate::stock::Masks;
 use rand::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_program::keys::{self, MOST_NUMBER as MOST};
-use tidewater_program::{Job, Outcome, Plan, Reader, Status, compile, name_readers};
+use tidewater_program::{Item, Job, Outcome, Plan, Reader, Status, compile, name_readers};
 
 const TOTAL: &str = "private output count[bank, row]: integer = matched(1, row)";
 const TOTALS: &str = "private output net[bank, row]: integer = matched(amount, row)
@@ -184,6 +184,23 @@ fn a_small_value_is_tested_rightly_at_each_degree() {
                 let has_digits = plan.cost().multiplications_by_kind().contains_key("digits");
                 assert_eq!(has_digits, degree > 256, "{degree}");
             }
+        }
+    }
+}
+
+/// Each distance from the threshold puts the decision in another leaf of the mask. The range is the widest.
+#[test]
+fn a_large_value_is_compared_rightly_in_each_narrow_leaf() {
+    let (low, high) = (-(1 << 59), (1 << 59) - 2);
+    let tops = (0..8).map(|top| Masks::Fixed(top << 58));
+    let masks = tops.chain([Masks::Highest, Masks::Fixed((1 << 58) - 1)]).chain([Masks::Random; 6]);
+    for (seed, masks) in (0..).zip(masks) {
+        for than in [low + 1, -1, 0, 1 << 31, high] {
+            let near = (0..61).flat_map(|bit| [than - (1 << bit), than + (1 << bit)]);
+            let amounts = Vec::from_iter(near.chain([than]).map(|x: i128| x.clamp(low, high)));
+            let plan =
+                assert_tests(low, high, &amounts, than, &Setup { masks, seed, ..Setup::default() });
+            assert!(plan.cost().demand.get(Item::NarrowDigit(plan.base())) > 0);
         }
     }
 }
