@@ -355,7 +355,9 @@ fn the_shipped_programs_cost_what_the_manual_says_and_have_one_warning() {
         [(example("mules"), 3.9, 85), (example("invoices"), 3.9, 85), (clients, 41.0, 100)]
     {
         let plan = plan(job, 100);
-        assert!(plan.footprint().sent as f64 <= gigabytes * 1e9 && plan.cost().layers <= layers);
+        let found = (plan.footprint().sent as f64 / 1e9, plan.cost().layers);
+        assert!(found.0 <= gigabytes && found.1 <= layers, "{found:?}");
+        assert!(plan.footprint().memory < 5_000_000_000);
         assert!(
             matches!(&plan.warnings()[..], [only] if only.contains("any key that it can guess"))
         );
