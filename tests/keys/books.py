@@ -73,8 +73,8 @@ def read(path: Path) -> list[list[str]]:
 
 
 def check(kind: str, banks: int, rows: int, out: Path) -> None:
-    """Checks each bank's folder that `out` has."""
-    folders = sorted(path.parent for path in out.glob("bank-*/contributors.csv"))
+    """Checks each bank's folder at any depth in `out`, which may hold several hosts' results."""
+    folders = sorted(path.parent for path in out.rglob("bank-*/contributors.csv"))
     statuses = read(folders[0] / "contributors.csv")
     counted = [bank for bank in range(banks) if statuses[bank][1] == "counted"]
     if kind == "reports":
