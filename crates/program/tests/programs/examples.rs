@@ -7,7 +7,7 @@ use rand::Rng;
 use tidewater_algebra::Pattern;
 use tidewater_algebra::ring::{Extent, Item, Modulus};
 use tidewater_program::library::{EXAMPLES, yardstick};
-use tidewater_program::{Job, Outcome, Status};
+use tidewater_program::{Job, Outcome, Plan, Status};
 
 pub fn example(name: &str) -> Job {
     job(EXAMPLES.iter().find(|example| example.0 == name).unwrap().1)
@@ -131,6 +131,29 @@ fn the_manuals_recipes_hold() {
     assert_eq!(values(&outcome, "sorted"), shown([-2, 3, 3, 9, 9]));
     assert_eq!(values(&outcome, "argmax"), [Some(2)]);
     assert_eq!(values(&outcome, "first"), shown([3, 9]));
+}
+
+/// The manual's way to rank the banks in the first few groups with an alert.
+fn ranks_in_breaches(groups: usize, hot: usize, banks: usize) -> Plan {
+    let source = format!(
+        "axis group = {groups}  axis hot = {hot}
+         input amount[group]: integer gross 9_000_000_000_000_000
+         let alert = abs(sum(amount, bank)) > 100
+         let chosen = alert and cumsum(alert, group) == index(hot) + 1
+         let size = min(dot(abs(amount), chosen, group), 9_000_000_000_000_000)
+         output alert[group]: integer = alert
+         output place[bank, group]: integer = dot(rank(size, bank), chosen, hot)"
+    );
+    plan(job(&source), banks)
+}
+
+#[test]
+fn ranks_in_a_few_groups_are_exact_and_cost_what_the_manual_says() {
+    let books = [[0, 9_000_000_000_000_000, 0, 0], [5, -7, 300, 900], [-5, 8, -20, 1]];
+    let outcome = both_ways(&ranks_in_breaches(4, 2, 3), &books.map(|it| Some(it.into())).into());
+    assert_eq!(values(&outcome, "place"), shown([0, 2, 0, 0, 0, 0, 2, 0, 0, 1, 1, 0]));
+    let sent = ranks_in_breaches(2000, 50, 100).footprint().sent;
+    assert!(sent <= 1_050_000_000, "{sent}");
 }
 
 fn half_even(a: i128, b: i128) -> i128 {

@@ -352,7 +352,7 @@ fn the_shipped_programs_cost_what_the_manual_says_and_have_one_warning() {
     let mut clients = example("large-clients");
     clients.params.insert("floor".into(), vec![100_000_000_000]);
     for (job, gigabytes, layers) in
-        [(example("mules"), 3.9, 85), (example("invoices"), 3.9, 85), (clients, 41.0, 100)]
+        [(example("mules"), 2.8, 85), (example("invoices"), 2.8, 85), (clients, 30.5, 97)]
     {
         let plan = plan(job, 100);
         let found = (plan.footprint().sent as f64 / 1e9, plan.cost().layers);
@@ -367,4 +367,14 @@ fn the_shipped_programs_cost_what_the_manual_says_and_have_one_warning() {
         summary
             .contains("Among 100000 keys, two are taken for one with a chance of 1 in 230 million")
     );
+}
+
+/// The dearest use of one total is to compare its size, which takes a mask of its own.
+#[test]
+fn signed_totals_of_ten_thousand_keys_stay_within_their_budget() {
+    let source = "axis party secret 10000  input amount[party]: integer gross 5_000_000_000_000_000
+        private output breach[bank, party]: integer = abs(matched(amount, party)) > 100_000_000";
+    let plan = plan(job(source), 100);
+    let (footprint, layers) = (plan.footprint(), plan.cost().layers);
+    assert!(footprint.sent <= 38_000_000_000 && footprint.memory <= 5_000_000_000 && layers <= 93);
 }
