@@ -19,7 +19,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [comparisons](comparisons.md) | One gate for all thresholds. It looks up four bits at a time, and its tree works on one digit. | 10 layers became 4, and the stock fell from 1,373 MB (calculated) to about 160. | In part. See [window-gate](window-gate.md) and [steps-in-flight](steps-in-flight.md) |
 | [window-gate](window-gate.md) | An alert with a small limit compares only its low digits, and tests the high ones for equality. | 802 MB a night in place of 998. | In part. See [five-hops](five-hops.md) |
 | [five-hops](five-hops.md) | A window's leaves are joined in one round, and `significant` ends with a short one. | Five hops in place of seven, for 110 MB: 2.17 s after the cut-off among 100. | Holds |
-| [secret-keys](secret-keys.md) | Secret names are matched by a tree of polynomial products, with no shuffle and no sort. | 1,000 keys a bank take 3.5 GB and 82 layers, where a merging network would take 14 GB and 510. | Holds |
+| [secret-keys](secret-keys.md) | Secret names are matched by a tree of polynomial products, with no shuffle and no sort. | 1,000 keys a bank take 2.8 GB and 85 layers, where a merging network would take 14 GB and 510. | Holds |
 | [cliffs](cliffs.md) | Methods of ordering are chosen by price, and whole steps fade out with their length. | `top-share` of 600 markets takes 29 layers in place of 85. | Holds |
 | [shared-masks](shared-masks.md) | Products with a common operand share its mask, in a *bundle*. | About 51 bytes a product in place of 74, at 16 banks. | Holds |
 | [risk-measures](risk-measures.md) | Goldschmidt's method for division and roots, selection by digits for medians, and an item for whole matrices. | A root takes 27 layers in place of over 100. A 100 × 100 product sends 5 MB in place of 81. | Holds |

@@ -56,7 +56,7 @@ The median, the top share and the cover-two fund keep theirs too, since each can
 Ten banks with 10,000 clients each first ran on one busy machine over the standard WAN, and were exact against a dictionary. `explain` gave 3.7 GB a node, and the mean was 3.62. But the nearest nodes sent up to 4.17 GB and the farthest 2.63, which the estimate does not show.
 
 A sixth of those bytes compared a count from 0 to 10 under a mask of 61 bits. On so few values the test is a polynomial, of nine products. That change alone took the estimate to 3.0 GB, and from 82 layers to 84. The same books then took 2.90 GB on average, and 3.52 at most.
-Among 100 banks the powers would take seven layers in place of three, so the comparison stays from 33 banks on.
+Among 100 banks the powers would take seven layers in place of three, so at first the comparison stayed from 33 banks on. That was [the wrong choice](#sending-less).
 
 ## Reading reports
 
@@ -72,4 +72,55 @@ Only separate machines can hold 100 nodes of this size, so the question was whet
 | The same with `wan-faulty` | 136 | 600, and 240 as the goal | 5.05 | All 83 honest banks' tables, likewise |
 | 4,100 reports, twice | 14.3 and 13.7 | 60 with decoding, and 30 as the goal | | Only against the same circuit in cleartext. The machines lacked the decoder's library |
 
-The estimate of bytes [has since become truer](bytes-of-the-register.md), and so misses its targets: `explain` gives 3.8 GB for `mules` where 3.7 were asked, and 41 GB for 10,000 clients where 40 were.
+## Sending less
+
+The estimate of bytes [then became truer](bytes-of-the-register.md), and missed three targets. `mules` took 3.8 GB where 3.7 were asked, 10,000 clients 41 where 40 were, and ranks in 50 of 2,000 groups 1.24 where 1.2 were. Nobody had seen the last, as no test pinned it.
+
+Figures are for one node among 100 banks. They are `explain`'s (e), whose constants did not change, or calculated (c) or measured (m). A row of `mules` took 37.8 kB, at about 87 bytes a triple.
+
+| Part | kB for a row | Why |
+| --- | --- | --- |
+| Comparing the count with 3 | 8.9 (e) | A mask of 61 bits, with 165 products for its tables, to test a number below 101 |
+| The test for zero | 7.3 (c) | The same mask |
+| The trees and their passes, and the books | 21.6 (c) | 13 products at each of 17 levels, and more near the leaves |
+
+| Change | Saves by itself, kB for a row | Layers |
+| --- | --- | --- |
+| **The count as a polynomial,** by Paterson and Stockmeyer's method. Degree 100 takes 22 products, where all powers would take 99 | 7.0 (e) | +5 |
+| **Narrow leaves in the test for zero,** joined in one level | 2.4 (c) | −1 |
+| **Narrow leaves in a comparison** of amounts | 2.0 (e), where there is one | 0 |
+| **One point fewer** in each pass. Its polynomials lack one row's factor | 0.8 (c) | 0 |
+| **The top siblings times the weights,** before the second tree is there | 0 | −1 |
+
+| Program (e) | Before | After | Target and goal |
+| --- | --- | --- | --- |
+| `mules`, 1,000 rows | 3.78 GB, 82 layers | **2.76 GB, 85** | 3.7 and 3.4 GB, 85 layers |
+| `large-clients`, 10,000 rows | 40.4 GB, 94 layers, 3.8 GB of memory | **30.2 GB, 97, 3.7** | 40 and 38 GB, 100 layers, 5 GB |
+| The size of a signed total against a limit, 10,000 rows | 41.9 GB, 94 layers, 4.0 GB of memory | **37.4 GB, 93, 4.0** | The same |
+| Ranks in 50 of 2,000 groups | 1.24 GB, 8 layers | **0.99 GB, 11** | 1.2 GB. The goal of 0.9 is missed |
+
+The ranks needed only another text. The compiler took a sum over 2,000 chosen groups for 2,000 times the gross, which is five digits. A `min` with the gross costs 5,000 comparisons, and takes a digit off 247,500.
+
+Real nodes ran the old and the new code on the standard WAN, with 1,000 keys at each of seven banks (m). Each run was exact against a dictionary. The second program tests 14 times the count against 42, which has the degree that a count among 98 banks has.
+
+| MiB that the mean node sent, and the busiest | Old | New |
+| --- | --- | --- |
+| `mules`, twice | 211 and 275; 212 and 274 | 192 and 253; 192 and 254 |
+| The same with a range of 0 to 98 | 268 and 338 | 209 and 277 |
+
+**Wrong guesses.**
+
+- We expected the polynomial to add four layers. It adds five, as the comparison had joined `flagged and` into its last round for nothing. That is why the last change was needed.
+- Narrow leaves had never been compared modulo 2^61−1. One of them lies across two words of 16 bits, which the look-up refused.
+- We first tried 34 banks with 60 keys each, and the new code sent more: 205 MiB against 183, where `explain` gives 168 and 191. So few rows were a poor test. By `explain`, three fifths of their bytes are steps that go whole, which nodes choose by the delays that they see, and the new run took twice as long on a busier machine. Until the stock was full the new nodes had sent about 35 MB, and the old ones 50.
+
+**What lost.** None of these was built.
+
+| Idea | Why not |
+| --- | --- |
+| A gate that opens the count under a mask with 100 powers | It takes one round, but about 2.7 kB in place of 1.8 (c), and is a new gate |
+| A mask of bare bits for the test for zero, which counts those that differ | It saves about 2 kB more (c), for a new item of stock |
+| Fermat's power as the test for zero | It saves under 1 kB more, for 65 more layers (c) |
+| Order only the banks, and not the rows within one, whose keys differ anyway | It saves up to 2.6 kB (c). But the tree must then follow the banks, which adds a level at 10,000 rows, and blank rows need a case of their own |
+| One mask for the weights that go to both children | It saves about 2 kB (c), but a plan has only one kind of bundle, and that serves the siblings |
+| Teach the compiler that a sum of chosen entries is within their gross | It changes the circuits of released programs, for what one `min` gives |
