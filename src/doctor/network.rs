@@ -14,7 +14,15 @@ impl Findings {
                 self.add(Severity::Problem, "gateway", format!("cannot be used: {cause}"))
             }
             None if config.gateways.is_empty() => {}
-            None => self.add(Severity::Ok, "gateway", "carries this node's UDP"),
+            None => {
+                self.add(Severity::Ok, "gateway", "carries this node's UDP");
+                let causes = &status.gateway_filers_errors;
+                let has_another = causes.len() < config.gateways.len();
+                let severity = if has_another { Severity::Warning } else { Severity::Problem };
+                for cause in causes {
+                    self.add(severity, "filers", format!("cannot come through a gateway: {cause}"));
+                }
+            }
         }
         let on = |path: &str| {
             let peers = status.peers.iter().filter(|peer| peer.path.as_deref() == Some(path));

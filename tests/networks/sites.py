@@ -196,14 +196,14 @@ class Sites(Consortium):
         soon(lambda: "Accepting HTTP" in log.read_text() or squid.poll() is not None, PATIENCE)
         assert squid.poll() is None, log.read_text()
 
-    def start_gateway(self, site: int, *cards: Path) -> None:
+    def start_gateway(self, site: int, *cards: Path, has_filers: bool = True) -> None:
         """Starts a site's gateway, in the place of any that runs."""
         if earlier := self.gateways.get(site):
             earlier.terminate()
             assert earlier.wait() == 0
         ports = ["--listen", f"0.0.0.0:{PORT}", "--inside", f"10.0.{site}.{DMZ}:{INSIDE}"]
         command = [*self.enter(site, DMZ), self.binary, "gateway", *ports]
-        command += ["--filers", f"0.0.0.0:{FILERS}"]
+        command += ["--filers", f"0.0.0.0:{FILERS}"] * has_filers
         command += [f"--card={card}" for card in cards]
         with (self.root / f"gateway-{site}.log").open("a") as log:
             self.gateways[site] = self.spawn(*command, stdout=log, stderr=log, cwd="/")

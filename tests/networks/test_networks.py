@@ -13,7 +13,7 @@ import pytest
 from consortium import BANKS, LAYOUT, PATIENCE, Consortium, each, named, soon, start, switch
 from night import found, night, spread
 from releases import NEXT, SEVEN, Package, approve, release_of, stage, wait
-from sites import DMZ, FILERS, LOGIN, PORT, PROXY, Conditions, Sites
+from sites import DMZ, FILERS, INSIDE, LOGIN, PORT, PROXY, Conditions, Sites
 
 NEAR = Conditions(least_ms=10, most_ms=40)
 
@@ -134,8 +134,8 @@ def test_banks_rotate_their_keys_behind_a_gateway_and_a_proxy(root: Path) -> Non
         assert soon(lambda: all(all(bank.paths().values()) for bank in sites.banks), PATIENCE)
 
 
-def night_with_a_filer(sites: Sites) -> None:
-    """A filer at another site comes through squid and the first bank's gateway."""
+def open_listener(sites: Sites) -> str:
+    """Gives the first bank a listener behind its gateway, and returns its address."""
     carrier, listener = sites.banks[0], f"10.0.0.{DMZ}:{FILERS}"
     key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", "f.key"]
     name = ["-subj", "/CN=listener", "-addext", "subjectAltName=IP:10.0.0.2"]
@@ -145,6 +145,26 @@ def night_with_a_filer(sites: Sites) -> None:
     carrier.kill()
     carrier.configure(filers=f'{{address = "{listener}", tls = {tls}}}')
     start([carrier])
+    return listener
+
+
+def test_doctor_names_a_gateway_that_brings_no_filers(root: Path) -> None:
+    with Sites(root, ["gateway", "udp", "udp", "udp"], NEAR) as sites:
+        carrier, *_ = sites.found()
+        cause = f"the gateway at 10.0.0.{DMZ}:{INSIDE} was started without --filers"
+        sites.start_gateway(0, carrier.card, has_filers=False)
+        open_listener(sites)
+        assert soon(lambda: cause in carrier.run("doctor").stdout, 30)
+        assert carrier.run("doctor").returncode != 0
+
+        sites.start_gateway(0, carrier.card)
+        assert soon(lambda: carrier.run("doctor").returncode == 0, PATIENCE)
+        assert cause not in carrier.ok("doctor")
+
+
+def night_with_a_filer(sites: Sites) -> None:
+    """A filer at another site comes through squid and the first bank's gateway."""
+    carrier, listener = sites.banks[0], open_listener(sites)
     fund, pins = sites.adopt("fund"), ["--roster", carrier.json("status")["roster"]]
     register = fund.ok("filer", "init", "fund", *pins, "--prefix", "night-", "--layout", LAYOUT)
     job = [*sites.clearing, "--register", sites.write("register.csv", register)]

@@ -86,6 +86,9 @@ pub struct Status {
     /// Why the node can use none of its gateways.
     #[serde(default)]
     pub gateway_error: Option<String>,
+    /// One cause for each gateway that should bring filers to the node's listener, and does not.
+    #[serde(default)]
+    pub gateway_filers_errors: Vec<String>,
     /// How many members' doors answer, while the node has no port of its own and some link needs a tunnel.
     #[serde(default)]
     pub doors_answering: Option<usize>,

@@ -105,6 +105,8 @@ impl fmt::Debug for Proxy {
 pub struct AccessStatus {
     /// Why no gateway can be used.
     pub gateway_error: Option<String>,
+    /// One cause for each gateway that should bring filers to the node, and does not.
+    pub visit_errors: Vec<String>,
     /// How many members' doors answer, while this node depends on them to be called.
     pub doors: Option<usize>,
     /// The congestion control that the last tunnel got which this node dialled.

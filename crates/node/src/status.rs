@@ -77,6 +77,7 @@ pub(crate) fn status(hub: &Hub, view: &NodeView) -> Result<Status, Problem> {
         bytes_sent: service.network.bytes_sent(),
         uplink_mbit_s: service.network.uplink_mbit_s(),
         gateway_error: access.gateway_error,
+        gateway_filers_errors: access.visit_errors,
         doors_answering: access.doors,
         tcp_congestion_control: access.congestion_control,
         receive_buffer_bytes: service.network.socket_buffers().receive as u64,

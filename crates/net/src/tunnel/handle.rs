@@ -63,6 +63,7 @@ impl Tunnels {
             pipes: Arc::new(Pipes::new(Inbox::new(wake))),
             doors: Mutex::default(),
             answering: Default::default(),
+            visit_errors: Mutex::default(),
         });
         let callee = station.clone();
         let take = move |caller, tunnel| callee.answer(Some(caller), MEETINGS, tunnel, None);
@@ -180,6 +181,7 @@ impl Tunnels {
         let doors = BTreeSet::from_iter(doors.keys().map(|(_, door)| &door.name));
         AccessStatus {
             gateway_error: self.legs.as_ref().and_then(|legs| legs.error()),
+            visit_errors: self.station.visit_errors.lock().values().cloned().collect(),
             doors: parks.then_some(doors.len()),
             congestion_control: self.station.dialler.congestion_control.lock().clone(),
         }

@@ -31,6 +31,8 @@ pub(super) struct Station {
     pub doors: Mutex<BTreeMap<(Key, Member), Duration>>,
     /// Meetings that callers have begun, by the key of the caller or of the door that it came through.
     pub answering: Slots<Option<Key>>,
+    /// Why a gateway brings the node no filers, by its inside address.
+    pub visit_errors: Mutex<BTreeMap<String, String>>,
 }
 
 impl Station {

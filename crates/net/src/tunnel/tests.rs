@@ -274,6 +274,7 @@ fn birch() -> Arc<Station> {
         pipes: Arc::new(Pipes::new(Inbox::new(Arc::new(|| {})))),
         doors: Default::default(),
         answering: Default::default(),
+        visit_errors: Default::default(),
     })
 }
 

@@ -75,18 +75,21 @@ pub(super) async fn forward(door: Arc<Door>, listener: TcpListener) {
 /// Gives `visitors` the connections that come through one of the node's gateways.
 pub(super) async fn receive(station: Arc<Station>, gateway: String, visitors: Visitors) {
     let places = Arc::new(Semaphore::new(MAX_VISITS));
-    let last_error = parking_lot::Mutex::new(None);
     let park = async || {
         while let Ok(place) = places.clone().acquire_owned().await {
             let opened = parking::open_at_gateway(&station, &gateway, Request::Visits).await;
-            let error = opened.as_ref().err().cloned();
-            if std::mem::replace(&mut *last_error.lock(), error.clone()) != error {
-                error.inspect(|cause| tracing::warn!(cause, "no filer can come through a gateway"));
-            }
-            let Ok((mut tunnel, _)) = opened else {
-                sleep(PAUSE).await;
-                continue;
+            let mut tunnel = match opened {
+                Ok((tunnel, _)) => tunnel,
+                Err(cause) => {
+                    let last = station.visit_errors.lock().insert(gateway.clone(), cause.clone());
+                    if last.as_ref() != Some(&cause) {
+                        tracing::warn!(cause, "no filer can come through a gateway");
+                    }
+                    sleep(PAUSE).await;
+                    continue;
+                }
             };
+            station.visit_errors.lock().remove(&gateway);
             let called = parking::first_words(&mut tunnel).await;
             if let Some(Visitor(from)) = called.and_then(|words| wire::decode(&words)) {
                 let (own, listeners) = tokio::io::duplex(CHUNK);
