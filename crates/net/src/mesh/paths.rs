@@ -1,8 +1,8 @@
 //! Moves links to tunnels where UDP fails.
 //!
 //! UDP is dialled first. A member that has had no working UDP link for 3 s is called at its door too,
-//! and then through others' doors. While its link is tunnelled, UDP is tried again about once a minute,
-//! and takes over as soon as it works.
+//! and then through others' doors. A node that UDP links to nobody waits half as long. While a link is
+//! tunnelled, UDP is tried again about once a minute, and takes over as soon as it works.
 
 use super::{Mesh, dialling::REDIAL};
 use crate::{
@@ -13,7 +13,11 @@ use crate::{
     switchboard::Switchboard,
     tunnel::{Directory, Pipe},
 };
-use std::{iter, sync::Arc, time::Instant};
+use std::{
+    iter,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tidewater_base::{Party, PublicKey};
 
 /// A relay starves a link if it carries under this share of what the other tunnels do.
@@ -51,9 +55,9 @@ impl Mesh {
     /// Opens, uses and gives up tunnels as the links call for. Says whether any link needs one.
     pub fn tend_paths(&mut self, now: Instant, board: &mut Switchboard) -> bool {
         self.watch_ways(now, board);
-        let mut needs_tunnels = false;
+        let (wait, mut needs_tunnels) = (self.wait_for_udp(board), false);
         for party in (0..self.peers.len()).filter(|party| *party != self.me).collect::<Vec<_>>() {
-            let needs_one = !self.retired && self.needs_tunnel(now, party, board);
+            let needs_one = !self.retired && self.needs_tunnel(now, party, wait, board);
             let door_error = if needs_one { self.seek_tunnel(now, party, board) } else { None };
             *self.gauges[party].door_error.lock() = door_error;
             needs_tunnels |= needs_one;
@@ -84,7 +88,20 @@ impl Mesh {
         }
     }
 
-    fn needs_tunnel(&mut self, now: Instant, party: Party, board: &Switchboard) -> bool {
+    /// How long UDP has to bring a link up. One member's silence may be a lost handshake, which needs time for a
+    /// second try. That of all members is most likely a firewall.
+    fn wait_for_udp(&self, board: &Switchboard) -> Duration {
+        let mut links = self.peers.iter().filter_map(|peer| board.links.get(peer.link?));
+        if links.all(Link::is_tunnelled) { TUNNEL_AFTER / 2 } else { TUNNEL_AFTER }
+    }
+
+    fn needs_tunnel(
+        &mut self,
+        now: Instant,
+        party: Party,
+        wait: Duration,
+        board: &Switchboard,
+    ) -> bool {
         let peer = &mut self.peers[party];
         let link = peer.link.and_then(|id| board.links.get(id));
         if link.is_some_and(|link| !link.is_tunnelled() && link.carries_frames(now)) {
@@ -92,7 +109,7 @@ impl Mesh {
             return false;
         }
         let since = *peer.without_udp.get_or_insert(now);
-        !self.has_udp || link.is_some_and(Link::is_tunnelled) || now - since >= TUNNEL_AFTER
+        !self.has_udp || link.is_some_and(Link::is_tunnelled) || now - since >= wait
     }
 
     /// Has a tunnel opened if there is none, and dials through it. Says why the party's door fails.

@@ -1,7 +1,7 @@
 //! Links over TCP: at doors, through proxies and relays, and behind gateways.
 
 use crate::{
-    cluster::{Cluster, Node, eventually, pattern, start, wan},
+    cluster::{Cluster, Node, eventually, join, pattern, start, wan},
     mocks::{Habits, Middlebox, Rule, udp_firewall},
 };
 use std::{
@@ -13,8 +13,8 @@ use std::{
 };
 use tidewater_base::{Digest, Party};
 use tidewater_net::{
-    Access, Conditions, Config, Event, Gateway, GatewayConfig, Lane, Membership, NO_ADDRESS,
-    NoticeBoard, Path, Port, Proxy,
+    Access, Conditions, Config, Event, Gateway, GatewayConfig, Impairment, Lane, Lockstep,
+    Membership, NO_ADDRESS, NoticeBoard, Path, Port, Proxy,
 };
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -122,6 +122,23 @@ fn with_udp_open_no_door_is_called() {
     }
     thread::sleep(Duration::from_secs(5));
     assert_eq!(proxy.seen(), 0);
+}
+
+#[test]
+fn a_node_that_udp_links_to_nobody_turns_to_tunnels_sooner() {
+    for (running, wait_ms) in [(1, 1500), (2, 3000)] {
+        let (cluster, mut ports) = (Cluster::new(), Lockstep::default());
+        let nodes = Vec::from_iter((0..running).map(|party| {
+            let impairment = Impairment::new(wan(400, 0.0));
+            let port = ports.open(cluster.config(party), impairment.clone()).unwrap();
+            join(&port, cluster.member(party), impairment)
+        }));
+        let seeks_doors = || nodes[0].network.port().access().doors.is_some();
+        ports.run_for(Duration::from_millis(wait_ms - 100));
+        assert!(!seeks_doors(), "with {running} running");
+        ports.run_for(Duration::from_millis(700));
+        assert!(seeks_doors(), "with {running} running");
+    }
 }
 
 #[test]
