@@ -5,9 +5,9 @@
 
 use super::{
     brief::{BRIEFS, READINGS},
+    comparisons::{COMPARED_WITH, INHERITED, REPORTS, compare_with_expiring, note_orphans},
     cutoffs::cutoff,
     facts::FACTS,
-    member::{COMPARED_WITH, INHERITED, REPORTS, compare_with_expiring, note_orphans},
     noted,
     own::{POSITIONS, STAND_INS},
     read::is_discarded,

@@ -1,6 +1,7 @@
 //! Reading results, and what the node works out from them for its own bank.
 
 mod brief;
+mod comparisons;
 mod counted;
 mod cutoffs;
 mod expiry;
@@ -19,10 +20,10 @@ mod warnings;
 
 pub(crate) use self::{
     brief::{brief, night_before},
+    comparisons::recover_notes,
     counted::Counted,
     cutoffs::cutoff,
     expiry::{discard_old, missed},
-    member::recover_notes,
     noted::{
         book_records, forget_replaced, known_edition, mark_lost_notes, note_book, note_edition,
         note_refused, notes_to_seal, replaced_notes,
@@ -205,7 +206,7 @@ fn tend(hub: &Arc<Hub>, has_given_up: bool) -> Result<(), Problem> {
             });
             // While the night before is still kept. If this fails, the first reader makes it.
             if is_clearing && view.knows_the_latest() {
-                drop(member::kept(hub, last));
+                drop(comparisons::kept(hub, last));
                 drop(facts::facts(hub, last));
             }
         }

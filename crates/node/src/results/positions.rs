@@ -2,8 +2,8 @@
 
 use super::{
     brief::brief,
+    comparisons::kept,
     counted::Counted,
-    member::kept,
     own::positions,
     read::{has_expired, load},
     recovered::RECOVERED,
