@@ -44,7 +44,7 @@ enum Command {
     /// Show who has staged and approved the next release
     Status,
     /// Vote for a time to test the staged release, and to switch to it if enough members pass
-    Approve(Approve),
+    Approve(ApproveRelease),
     /// Take that vote back
     Withdraw(Withdrawal),
     /// Wait until this node serves a release, or a mere test of it has passed
@@ -70,7 +70,7 @@ enum Command {
 }
 
 #[derive(Args)]
-struct Approve {
+struct ApproveRelease {
     /// The release's number
     release: u32,
     /// When, such as 2030-03-02T10:00Z. Later nights wait for it
@@ -120,7 +120,7 @@ impl Upgrade {
     }
 }
 
-impl Approve {
+impl ApproveRelease {
     fn run(self, context: &Context) -> Result<()> {
         let Self { release, at, need, test_only, force, numbered } = self;
         let request = UpgradeRequest { release, at_unix_s: at, need, test_only, force };

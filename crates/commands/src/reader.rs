@@ -23,7 +23,7 @@ use tidewater_tables::{ReaderList, Readers, tabulate, to_csv, to_json_columns};
 #[derive(Subcommand)]
 pub enum Command {
     /// Make a reader's folder and key, and print its row of the list of readers
-    Init(Init),
+    Init(ReaderInit),
     /// Fetch a result and this reader's own outputs from any member, check them, and save them as CSV
     Fetch(Fetch),
     /// Print a saved result's rows by secret key, with each key's name from a register
@@ -32,7 +32,7 @@ pub enum Command {
 
 /// The arguments of `reader init`. Take the fingerprint from the consortium, never from a listener.
 #[derive(Args)]
-pub struct Init {
+pub struct ReaderInit {
     /// The reader's name in the list
     name: String,
     /// The fingerprint of the consortium's roster
@@ -66,7 +66,7 @@ impl Command {
     }
 }
 
-impl Init {
+impl ReaderInit {
     fn run(self, context: &Context) -> Result<()> {
         let name = self.name;
         if let Some(fault) =

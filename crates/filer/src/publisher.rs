@@ -32,7 +32,7 @@ const GRACE: Duration = Duration::from_secs(30);
 pub struct Publisher(pub Outsider);
 
 #[derive(Serialize, Deserialize)]
-struct Pins {
+struct PublisherPins {
     roster: Digest,
 }
 
@@ -44,7 +44,7 @@ impl Publisher {
     pub fn create(path: &Path, name: &str, roster: Digest) -> Result<PublisherCard, FilingError> {
         check_name(name).map_err(FilingError::Invalid)?;
         let secrets = Secrets::from_seed(fresh_entropy());
-        let made = Outsider::create(path, Role::Publisher, &Pins { roster }, &secrets)?;
+        let made = Outsider::create(path, Role::Publisher, &PublisherPins { roster }, &secrets)?;
         Ok(PublisherCard { publisher: name.into(), key: made.secrets().public_key() })
     }
 

@@ -129,7 +129,7 @@ impl Caller {
     }
 }
 
-struct Connection {
+struct OpenConnection {
     caller: Caller,
     task: AbortHandle,
     since: Instant,
@@ -144,7 +144,7 @@ pub(crate) async fn accept<L: Listener>(
     bounds: Bounds,
 ) {
     let places = Arc::new(Semaphore::new(bounds.connections));
-    let mut open: Vec<Connection> = Vec::new();
+    let mut open: Vec<OpenConnection> = Vec::new();
     while let Ok(place) = places.clone().acquire_owned().await {
         let (stream, address) = listener.accept().await;
         let (address, is_owner) = name(&stream, &address);
@@ -165,7 +165,7 @@ pub(crate) async fn accept<L: Listener>(
             }
             drop(place);
         });
-        open.push(Connection { caller, task: task.abort_handle(), since: Instant::now() });
+        open.push(OpenConnection { caller, task: task.abort_handle(), since: Instant::now() });
         // Lets it show who it is before a burst of others can push it out.
         tokio::task::yield_now().await;
     }
@@ -173,7 +173,7 @@ pub(crate) async fn accept<L: Listener>(
 
 /// Which of the open connections, oldest first and followed by the newcomer, must end. If strangers have
 /// their share, it is the oldest one of the host that has the most.
-fn who_makes_way(open: &[Connection], newcomer: &Caller, bounds: Bounds) -> Option<usize> {
+fn who_makes_way(open: &[OpenConnection], newcomer: &Caller, bounds: Bounds) -> Option<usize> {
     let is_stranger = |at: &usize| !open[*at].caller.trusted.load(Ordering::Relaxed);
     let strangers = Vec::from_iter((0..open.len()).filter(is_stranger));
     if strangers.len() >= bounds.strangers {
@@ -280,7 +280,7 @@ mod tests {
             head_patience: Duration::ZERO,
             is_public: true,
         };
-        let connection = |caller| Connection {
+        let connection = |caller| OpenConnection {
             caller,
             task: tokio::spawn(async {}).abort_handle(),
             since: Instant::now(),

@@ -54,7 +54,7 @@ impl Encoded {
     }
 
     fn commit(committee: Committee, len: u64, mut shards: Vec<Vec<u8>>) -> Self {
-        let tree = Tree::new(committee, len, digests(&shards));
+        let tree = ShardTree::new(committee, len, digests(&shards));
         shards.iter_mut().enumerate().for_each(|(party, shard)| tree.append_path(party, shard));
         Self { root: tree.root, fragments: shards.into_iter().map(Bytes::from).collect() }
     }
@@ -93,7 +93,7 @@ pub fn encode_for(committee: Committee, data: &[u8], party: Party) -> (Root, Byt
     }
     let mut all = digests(&plain);
     all.extend(hashers.iter().map(|hasher| Digest(hasher.finalize().into())));
-    let tree = Tree::new(committee, len, all);
+    let tree = ShardTree::new(committee, len, all);
     tree.append_path(party, &mut fragment);
     (tree.root, fragment.into())
 }
@@ -141,12 +141,12 @@ fn append_parity(plain: &[Cow<[u8]>], columns: Range<usize>, parity: &mut [Vec<u
 }
 
 /// The Merkle tree over the shards.
-struct Tree {
+struct ShardTree {
     root: Root,
     hashes: HashTree,
 }
 
-impl Tree {
+impl ShardTree {
     fn new(committee: Committee, len: u64, shards: Vec<Digest>) -> Self {
         let leaves = (0..).zip(shards).map(|(party, shard)| leaf(party, shard));
         let hashes = HashTree::new(NODE, leaves.collect());

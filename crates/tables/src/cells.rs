@@ -2,7 +2,7 @@
 
 use crate::{
     Error,
-    formats::{Marks, NumberFormat},
+    formats::{FormatMarks, NumberFormat},
     unreadable,
 };
 use calamine::{DataRef, Dimensions};
@@ -28,7 +28,7 @@ pub(crate) type Coordinates = (u32, u32);
 pub(crate) enum FieldKind {
     #[default]
     Text,
-    /// A float, with the place of its format's [`Marks`]. It is spelled with a point, whatever the
+    /// A float, with the place of its format's [`FormatMarks`]. It is spelled with a point, whatever the
     /// file's decimal mark.
     Number(u8),
     /// A stored integer or decimal, spelled likewise.
@@ -75,7 +75,7 @@ pub(crate) struct FieldKinds {
     /// Whether each column has a cell.
     pub columns: Vec<bool>,
     /// What the workbook's formats print beside numbers.
-    pub marks: Arc<[Marks]>,
+    pub marks: Arc<[FormatMarks]>,
     /// The zone that each column's times were in, before Parquet put them in UTC.
     pub zones: Vec<Option<TimeZone>>,
 }

@@ -71,7 +71,7 @@ pub(crate) struct Moment<'a> {
 }
 
 #[derive(Clone, Copy)]
-enum Part {
+enum DatePart {
     Year(u32),
     Month(u32),
     /// One or two digits.
@@ -83,7 +83,7 @@ impl<'a> Moment<'a> {
         if !(6..=MAX_BYTES).contains(&text.len()) {
             return None;
         }
-        let mut parts = [Part::Short(0); 3];
+        let mut parts = [DatePart::Short(0); 3];
         let mut count = 0;
         let mut time = "";
         let mut date_in_time: Option<[usize; 2]> = None;
@@ -106,7 +106,7 @@ impl<'a> Moment<'a> {
             parts[count] = match (is_number, word.len()) {
                 (_, 0) => return None,
                 (false, _) if let Some(month) = place_among(&MONTHS, word) => {
-                    Part::Month(month + 1)
+                    DatePart::Month(month + 1)
                 }
                 // The zone or half of the day, after a time that came early.
                 (false, 1..=4) if !time.is_empty() => continue,
@@ -118,11 +118,11 @@ impl<'a> Moment<'a> {
                     rest = &token[token.find(' ')?..];
                     continue;
                 }
-                (true, 1 | 2) => Part::Short(word.parse().ok()?),
-                (true, 4) => Part::Year(word.parse().ok()?),
+                (true, 1 | 2) => DatePart::Short(word.parse().ok()?),
+                (true, 4) => DatePart::Year(word.parse().ok()?),
                 (true, 8 | 12 | 14) if count == 0 => {
                     let [year, month, day] = [0..4, 4..6, 6..8].map(|at| word[at].parse().ok());
-                    parts = [Part::Year(year?), Part::Short(month?), Part::Short(day?)];
+                    parts = [DatePart::Year(year?), DatePart::Short(month?), DatePart::Short(day?)];
                     rest = &token[8..];
                     break;
                 }
@@ -135,9 +135,10 @@ impl<'a> Moment<'a> {
             let late = time_in(rest)?;
             time = if time.is_empty() { late } else { time };
         }
-        let is_short = time.is_empty() && parts.iter().all(|part| matches!(part, Part::Short(_)));
+        let is_short =
+            time.is_empty() && parts.iter().all(|part| matches!(part, DatePart::Short(_)));
         let may_be_code = is_short || text.bytes().all(|byte| byte.is_ascii_digit());
-        let names_month = parts.iter().any(|part| matches!(part, Part::Month(_)));
+        let names_month = parts.iter().any(|part| matches!(part, DatePart::Month(_)));
         Some(Self { day: Day::of(parts, order)?, time, date_in_time, may_be_code, names_month })
     }
 
@@ -196,8 +197,8 @@ fn time_in(rest: &str) -> Option<&str> {
 }
 
 impl Day {
-    fn of(parts: [Part; 3], order: Option<DateOrder>) -> Option<Self> {
-        use Part::*;
+    fn of(parts: [DatePart; 3], order: Option<DateOrder>) -> Option<Self> {
+        use DatePart::*;
         let date = match parts {
             [Short(year), Month(month), Short(day)] if order == Some(DateOrder::Ymd) => {
                 checked([year, month, day])?

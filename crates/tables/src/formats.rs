@@ -18,13 +18,13 @@ pub(crate) enum NumberFormat {
     Percent,
     /// Zeros in front make up this many digits, as in the identifier `007`.
     Padded(usize),
-    /// It has the [`Marks`] in this place.
+    /// It has the [`FormatMarks`] in this place.
     Marked(u8),
 }
 
 /// What a format prints beside a positive number.
 #[derive(Clone, Default, PartialEq)]
-pub(crate) struct Marks {
+pub(crate) struct FormatMarks {
     /// As `$` or `EUR`.
     pub currency: String,
     /// The one currency that its words or its locale name, as `[$$-1009]` does Canada's.
@@ -40,7 +40,7 @@ pub(crate) struct Marks {
 impl NumberFormat {
     /// `marks` gains any that are new. The first are none. `spelled` are the [`LOCAL_FORMATS`] that
     /// the workbook gives a code of its own.
-    pub fn of(style: &Style, spelled: &[u32], marks: &mut Vec<Marks>) -> Self {
+    pub fn of(style: &Style, spelled: &[u32], marks: &mut Vec<FormatMarks>) -> Self {
         let Some(format) = &style.number_format else { return Self::Plain };
         let code = &format.format_code;
         // A sign in quotes or after a backslash is only printed.
@@ -48,12 +48,15 @@ impl NumberFormat {
         if code.split('"').step_by(2).any(scales) {
             return Self::Percent;
         }
-        let (mut own, digits) = Marks::of(code);
+        let (mut own, digits) = FormatMarks::of(code);
         own.is_local = format
             .format_id
             .is_some_and(|id| LOCAL_FORMATS.contains(&id) && !spelled.contains(&id));
         let zeros = digits.trim_start_matches('#');
-        if own == Marks::default() && zeros.len() > 1 && zeros.bytes().all(|byte| byte == b'0') {
+        if own == FormatMarks::default()
+            && zeros.len() > 1
+            && zeros.bytes().all(|byte| byte == b'0')
+        {
             return Self::Padded(zeros.len());
         }
         let place = marks.iter().position(|known| *known == own).unwrap_or(marks.len());
@@ -62,7 +65,7 @@ impl NumberFormat {
     }
 }
 
-impl Marks {
+impl FormatMarks {
     /// Also gives the pattern of the number itself.
     fn of(code: &str) -> (Self, String) {
         let [mut currency, mut printed, mut digits]: [String; 3] = Default::default();

@@ -30,10 +30,10 @@ pub(crate) fn new_label<'a>(rows: &'a Rows, column: usize, axis: &str) -> Result
 /// Neighbouring columns that name a position along each of some axes.
 pub(crate) struct Keys<'a> {
     first_column: usize,
-    axes: Vec<Axis<'a>>,
+    axes: Vec<KeyAxis<'a>>,
 }
 
-struct Axis<'a> {
+struct KeyAxis<'a> {
     name: &'a str,
     positions: Positions<'a>,
 }
@@ -57,7 +57,7 @@ struct Index<'a> {
     /// The labels by how they look, for hints.
     looks: OnceCell<HashMap<String, &'a str>>,
     /// The values of those that are numbers.
-    numbers: OnceCell<HashSet<Value<'a>>>,
+    numbers: OnceCell<HashSet<LabelNumber<'a>>>,
     /// Those that are joined from parts, [without their zeros](without_zeros).
     joined: OnceCell<HashSet<String>>,
 }
@@ -127,11 +127,11 @@ fn without_zeros(label: &str) -> Option<String> {
 }
 
 /// A label's number, or its digits without zeros in front if they are too many.
-type Value<'a> = Result<Unrounded, &'a str>;
+type LabelNumber<'a> = Result<Unrounded, &'a str>;
 
 /// What a label is as a number, under either decimal mark. A spreadsheet may mark it as text, as in
 /// `'007` or `="007"`.
-fn values(label: &str) -> impl Iterator<Item = Value<'_>> {
+fn values(label: &str) -> impl Iterator<Item = LabelNumber<'_>> {
     let number = label.trim_matches(['\'', '=', '"']);
     let marks = [DecimalMark::Point, DecimalMark::Comma].into_iter();
     marks.filter_map(move |mark| match decimal::parse_unrounded(number, mark, 0) {
@@ -142,7 +142,7 @@ fn values(label: &str) -> impl Iterator<Item = Value<'_>> {
 }
 
 /// A value, and what a spreadsheet makes of it by cutting or rounding it to 15 digits.
-fn as_saved(value: Value) -> [Value; 3] {
+fn as_saved(value: LabelNumber) -> [LabelNumber; 3] {
     let Ok(Unrounded { units: units @ 1_000_000_000_000_000.., .. }) = value else {
         return [value; 3];
     };
@@ -152,7 +152,7 @@ fn as_saved(value: Value) -> [Value; 3] {
     [value, cut, rounded]
 }
 
-impl Axis<'_> {
+impl KeyAxis<'_> {
     fn len(&self) -> usize {
         match &self.positions {
             Positions::Numbered(len) => *len,
@@ -230,7 +230,7 @@ impl<'a> Keys<'a> {
                     ..Index::default()
                 })),
             };
-            Axis { name, positions }
+            KeyAxis { name, positions }
         };
         let keys = Self { first_column, axes: axes.iter().map(axis).collect() };
         if keys.len() > MAX_ENTRIES {
@@ -313,7 +313,7 @@ impl<'a> Keys<'a> {
     }
 
     /// The axes that lack the current row's label, each with its column.
-    fn unknown(&self, rows: &Rows) -> impl Iterator<Item = (&Axis<'a>, usize)> {
+    fn unknown(&self, rows: &Rows) -> impl Iterator<Item = (&KeyAxis<'a>, usize)> {
         let axes = self.axes.iter().zip(self.first_column..);
         axes.filter(|(axis, column)| axis.place(rows, *column).is_none())
     }

@@ -5,7 +5,7 @@ use crate::{
     cells::{COARSE, FieldKind},
     currency::{is_same_money, rules_out},
     decimal::{self, Flaw},
-    formats::Marks,
+    formats::FormatMarks,
     rounding::Unrounded,
     rows::Rows,
     sheet::Sheet,
@@ -23,7 +23,7 @@ pub(crate) struct Numbers<'a> {
     shown: [OnceCell<(&'a str, usize)>; 4],
     /// The currency that the numbers must be in.
     currency: Option<&'a str>,
-    /// Which of the workbook's [`Marks`] rule that out.
+    /// Which of the workbook's [`FormatMarks`] rule that out.
     foreign: Vec<bool>,
     name: &'a str,
     scale: u32,
@@ -51,13 +51,14 @@ impl<'a> Numbers<'a> {
 
     /// The same, but a format must not show another currency than this.
     pub fn in_currency(self, currency: Option<&'a str>) -> Self {
-        let is_foreign = |Marks { currency: own, code: named, is_local, sign, .. }: &Marks| {
-            let printed = [own, sign, &format!("{sign}{own}")];
-            currency.is_some_and(|code| match named {
-                Some(named) => !is_same_money(named, code),
-                None => !is_local && printed.iter().any(|mark| rules_out(mark, code)),
-            })
-        };
+        let is_foreign =
+            |FormatMarks { currency: own, code: named, is_local, sign, .. }: &FormatMarks| {
+                let printed = [own, sign, &format!("{sign}{own}")];
+                currency.is_some_and(|code| match named {
+                    Some(named) => !is_same_money(named, code),
+                    None => !is_local && printed.iter().any(|mark| rules_out(mark, code)),
+                })
+            };
         let foreign = self.sheet.text.kinds.marks.iter().map(is_foreign).collect();
         Self { currency, foreign, ..self }
     }
@@ -160,7 +161,7 @@ impl<'a> Numbers<'a> {
             FieldKind::Number(place) => place.into(),
             _ => 0,
         };
-        let Some(Marks { currency, code: named, sign, .. }) =
+        let Some(FormatMarks { currency, code: named, sign, .. }) =
             self.sheet.text.kinds.marks.get(place)
         else {
             return Ok(());

@@ -99,7 +99,7 @@ fn decode(file: &[u8], room: Allowance) -> Result<Decoded, Fault> {
     text.push('\n');
     let file = Arc::new(Bytes::copy_from_slice(file));
     let zones = zones::read(metadata.file_metadata());
-    let mut table = Table { file, zones, text, pages: room, fields: room };
+    let mut table = DecodingTable { file, zones, text, pages: room, fields: room };
     for group in metadata.row_groups().iter().filter(|group| group.num_rows() != 0) {
         table.add(group, room)?;
     }
@@ -109,7 +109,7 @@ fn decode(file: &[u8], room: Allowance) -> Result<Decoded, Fault> {
 }
 
 /// A table while its row groups are read.
-struct Table {
+struct DecodingTable {
     file: Arc<Bytes>,
     zones: Vec<Option<TimeZone>>,
     text: String,
@@ -119,7 +119,7 @@ struct Table {
     fields: Allowance,
 }
 
-impl Table {
+impl DecodingTable {
     /// `indexes` is the room for what the library holds beside the group's pages.
     fn add(&mut self, group: &RowGroupMetaData, mut indexes: Allowance) -> Result<(), Fault> {
         let mut left = usize::try_from(group.num_rows()).map_err(|_| Fault::Damaged)?;

@@ -12,7 +12,7 @@ pub use number::Salt;
 use crate::{Error, MAX_ERRORS, rows::Rows, sheet::Sheet, source::LineCounter};
 use foldhash::{HashMap, HashSet};
 use indexmap::{IndexMap, map::Entry};
-use number::{Cleaned, Flaw};
+use number::{Cleaned, KeyFlaw};
 use tidewater_program::{
     InputDeclaration,
     keys::{self, KeyKind, SecretAxis},
@@ -106,15 +106,16 @@ impl Listing {
     }
 
     /// The position of the current row's key, or why it has none.
-    pub fn place(&self, rows: &Rows, column: usize) -> Result<usize, Flaw> {
+    pub fn place(&self, rows: &Rows, column: usize) -> Result<usize, KeyFlaw> {
         let key = Cleaned::of_book(rows, column, self.kind)?;
-        let flaw = || if self.collided.contains(&key) { Flaw::Collides } else { Flaw::Stray };
+        let flaw = || if self.collided.contains(&key) { KeyFlaw::Collides } else { KeyFlaw::Stray };
         self.positions.get(&key).copied().ok_or_else(flaw)
     }
 
     /// Whether a row with this flaw is set aside, whatever the options say.
-    pub fn excuses(&self, flaw: Flaw) -> bool {
-        matches!(flaw, Flaw::Missing | Flaw::Collides) || (self.was_filed && flaw.is_of_a_row())
+    pub fn excuses(&self, flaw: KeyFlaw) -> bool {
+        matches!(flaw, KeyFlaw::Missing | KeyFlaw::Collides)
+            || (self.was_filed && flaw.is_of_a_row())
     }
 
     /// Names the lines of an input that were set aside for their keys.

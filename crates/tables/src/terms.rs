@@ -117,7 +117,7 @@ fn places<'a>(at: usize, axes: &'a [Cow<[String]>]) -> impl Iterator<Item = usiz
 pub fn differences(old: &Job, new: &Job, banks: &[String]) -> Vec<Difference> {
     let old = Data::new(old, banks);
     let new = Data::new(new, banks);
-    let mut found = Found::default();
+    let mut found = Differences::default();
     // Past the timeout it lists more lines than it must, and never fewer.
     let lines = TextDiff::configure()
         .timeout(Duration::from_secs(5))
@@ -181,9 +181,9 @@ fn spell(field: Field) -> String {
 }
 
 #[derive(Default)]
-struct Found(Vec<Difference>);
+struct Differences(Vec<Difference>);
 
-impl Found {
+impl Differences {
     fn add<T>(
         &mut self,
         what: String,

@@ -6,7 +6,7 @@ mod meter;
 use crate::{
     Error, MAX_FILE_BYTES, Source,
     cells::{Coordinates, FieldKinds, SheetCells},
-    formats::{Marks, NumberFormat},
+    formats::{FormatMarks, NumberFormat},
     guard::guarded,
     package::Survey,
     source::JOINED,
@@ -84,7 +84,7 @@ fn read(source: &Source, survey: &Survey, meters: &[Meter; 2]) -> Result<Sheets,
     let names = chosen(source, &workbook)?;
     // The library gives a cell's format or its formula, but not both in one pass. Where both
     // matter the formulas get a second one, on the thread that looks for merged cells.
-    let mut marks = vec![Marks::default()];
+    let mut marks = vec![FormatMarks::default()];
     let styled = workbook.worksheet_cells_reader(&names[0]).map_err(|_| damaged(source))?;
     let formats: Vec<_> = styled
         .styles()

@@ -32,7 +32,7 @@ use tidewater_tables::{Book, Layout, Occasion, Readers, Source, plain_lines, rea
 #[derive(Subcommand)]
 pub enum Command {
     /// Make a filer's folder and key, and print its row of the register
-    Init(Init),
+    Init(FilerInit),
     /// Show what a night reveals, and save its catalogue
     Terms(preview::Terms),
     /// Check a book against a night, and print its control totals; nothing is shared
@@ -42,7 +42,7 @@ pub enum Command {
     /// File a book through members' listeners, or correct it, and wait for the receipt
     Submit(Submit),
     /// Verify the saved receipt for a night, or the proof of its result, offline
-    Verify(Verify),
+    Verify(FilerVerify),
     /// Fetch what a night reports to its filers, and set it beside this filer's book
     Report(report::Report),
     /// Say who may get more than the public result of a night with this filer's book, how long it may be kept, or its floor
@@ -51,7 +51,7 @@ pub enum Command {
 
 /// The arguments of `filer init`. Take their values from the consortium, never from a listener.
 #[derive(Args)]
-pub struct Init {
+pub struct FilerInit {
     /// The filer's name in the register
     name: String,
     /// The fingerprint of the consortium's roster
@@ -101,7 +101,7 @@ pub struct Submit {
 
 /// The arguments of `filer verify`.
 #[derive(Args)]
-pub struct Verify {
+pub struct FilerVerify {
     /// The session's name
     session: String,
     /// Also check that the receipt is for this book; repeat it for a book of several files
@@ -127,7 +127,7 @@ impl Command {
     }
 }
 
-impl Init {
+impl FilerInit {
     fn run(self, context: &Context) -> Result<()> {
         let sources = match &self.program {
             Some(path) => vec![plain_lines(&Source::open(path)?.text()?)],
@@ -219,7 +219,7 @@ impl<'a> Filing<'a> {
     }
 }
 
-impl Verify {
+impl FilerVerify {
     fn run(self, context: &Context) -> Result<()> {
         let filer = Filer::open(context.folder().path())?;
         let name = &self.session;

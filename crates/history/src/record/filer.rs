@@ -32,7 +32,7 @@ struct Answer {
 }
 
 /// How a command ended.
-enum Outcome {
+enum Exit {
     Receipt(Box<FilersEvidence>),
     /// For good. `closed` is the exit code of a book that does not count.
     Refusal {
@@ -96,11 +96,11 @@ impl Filer<'_> {
             self.patron.note(Event::FilerSent { night, filer, book })?;
         }
         let receipt = match self.submit(&self.folder(), night, book, &carriers)? {
-            Outcome::Receipt(receipt) => *receipt,
-            Outcome::Refusal { closed, message } => {
+            Exit::Receipt(receipt) => *receipt,
+            Exit::Refusal { closed, message } => {
                 return self.patron.note(Event::FilerRefused { night, filer, closed, message });
             }
-            Outcome::Open => return Ok(()),
+            Exit::Open => return Ok(()),
         };
         self.patron.note(Event::FilerReceipted { night, filer, book, receipt })?;
         if self.next_book(night).is_some() {
@@ -109,16 +109,16 @@ impl Filer<'_> {
         // The patron is honest, and a liar could say anything to a folder that has no receipt.
         for folder in [self.folder(), self.old_folder()?] {
             let mut outcome = self.submit(&folder, night, 0, &[self.patron.index])?;
-            while matches!(outcome, Outcome::Open)
+            while matches!(outcome, Exit::Open)
                 && !self.run.has_ended()
                 && !self.patron.journal().nights[night].over
             {
                 outcome = self.submit(&folder, night, 0, &[self.patron.index])?;
             }
             let is_taken = match outcome {
-                Outcome::Receipt(_) => false,
-                Outcome::Refusal { message, .. } if message.contains(TAKEN) => true,
-                Outcome::Refusal { .. } | Outcome::Open => continue,
+                Exit::Receipt(_) => false,
+                Exit::Refusal { message, .. } if message.contains(TAKEN) => true,
+                Exit::Refusal { .. } | Exit::Open => continue,
             };
             self.patron.note(Event::FilerReran { night, filer, is_taken })?;
         }
@@ -141,12 +141,12 @@ impl Filer<'_> {
         let mut counted = last;
         for (folder, book) in [(self.old_folder()?, 0), (self.folder(), last)] {
             let receipt = match self.submit(&folder, night, book, &[self.patron.index])? {
-                Outcome::Receipt(receipt) => Some(*receipt),
-                Outcome::Refusal { closed, message } => {
+                Exit::Receipt(receipt) => Some(*receipt),
+                Exit::Refusal { closed, message } => {
                     events.push(Event::FilerRefused { night, filer, closed, message });
                     None
                 }
-                Outcome::Open => return Ok(()),
+                Exit::Open => return Ok(()),
             };
             counted = receipt.as_ref().map_or(counted, |_| book);
             events.push(Event::FilerRepeated { night, filer, book, era, receipt });
@@ -176,13 +176,7 @@ impl Filer<'_> {
         Ok(old)
     }
 
-    fn submit(
-        &self,
-        folder: &Path,
-        night: usize,
-        book: usize,
-        carriers: &[usize],
-    ) -> Result<Outcome> {
+    fn submit(&self, folder: &Path, night: usize, book: usize, carriers: &[usize]) -> Result<Exit> {
         let mut command = tidewater(folder)?;
         command.args(["filer", "submit"]).arg(self.write_book(night, book)?);
         // Its books are of any size.
@@ -190,10 +184,10 @@ impl Filer<'_> {
         command.args((book > 0).then_some("--replace"));
         Ok(match ask(&mut command, self.run.plan, carriers, folder)? {
             Some(Ok(Answer { receipt, proof })) => {
-                Outcome::Receipt(receipt.or(proof).context("a filer succeeds on nobody's word")?)
+                Exit::Receipt(receipt.or(proof).context("a filer succeeds on nobody's word")?)
             }
-            Some(Err(Refusal { closed, message })) => Outcome::Refusal { closed, message },
-            None => Outcome::Open,
+            Some(Err(Refusal { closed, message })) => Exit::Refusal { closed, message },
+            None => Exit::Open,
         })
     }
 

@@ -22,12 +22,12 @@ const TIMEOUT_S: &str = "5";
 const ROWS: usize = 500;
 
 #[derive(Deserialize)]
-struct Report {
-    rows: Vec<Row>,
+struct ReportRows {
+    rows: Vec<ReportRow>,
 }
 
 #[derive(Deserialize)]
-struct Row {
+struct ReportRow {
     group: String,
     cell: Option<String>,
     own: Option<String>,
@@ -90,7 +90,8 @@ fn ask(run: &Run, bank: &Bank, line: &Line, night: usize) -> Result<Event> {
     };
     let mut positions = Vec::new();
     if job.level().is_some() {
-        let Report { rows } = line.get(&format!("results/{name}/report?show=all&limit={ROWS}"))?;
+        let ReportRows { rows } =
+            line.get(&format!("results/{name}/report?show=all&limit={ROWS}"))?;
         positions.extend(rows.into_iter().map(|row| (row.cell.unwrap_or(row.group), row.own)));
     }
     let proven = (0..MAX_BOOKS).filter(is_proven).collect();

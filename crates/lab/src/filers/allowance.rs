@@ -8,11 +8,11 @@ use std::{
 
 pub(super) struct Allowance {
     whole: u64,
-    state: Mutex<State>,
+    state: Mutex<Takings>,
 }
 
 #[derive(Default)]
-struct State {
+struct Takings {
     taken: u64,
     queue: VecDeque<(u64, mpsc::Sender<()>)>,
 }
@@ -41,8 +41,8 @@ impl Allowance {
         lock(&self.state).taken + amount <= self.whole
     }
 
-    fn change(&self, change: impl FnOnce(&mut State)) {
-        let State { taken, queue } = &mut *{
+    fn change(&self, change: impl FnOnce(&mut Takings)) {
+        let Takings { taken, queue } = &mut *{
             let mut state = lock(&self.state);
             change(&mut state);
             state

@@ -3,7 +3,7 @@
 use super::{
     Conduct, Crowd,
     allowance::Portion,
-    line::{Line, Uplink},
+    line::{FilerLine, Uplink},
     secrets,
 };
 use crate::{
@@ -32,7 +32,7 @@ const POLL: Duration = Duration::from_secs(1);
 /// How long the cut-off waits for a cheat to be found out.
 const CHEATS_GRACE_MS: Time = 30_000;
 
-pub(super) struct Filing<'a> {
+pub(super) struct FilingAttempt<'a> {
     crowd: &'a Crowd<'a>,
     seat: usize,
     filer: Filer,
@@ -73,7 +73,7 @@ pub(super) struct Receipted {
     pub packet_bytes: u64,
 }
 
-impl<'a> Filing<'a> {
+impl<'a> FilingAttempt<'a> {
     pub fn new(
         crowd: &'a Crowd<'a>,
         seat: usize,
@@ -89,7 +89,7 @@ impl<'a> Filing<'a> {
             Carrier::over(
                 url,
                 Some(&crowd.listeners.trusted),
-                Line { uplink: uplink.clone(), delay },
+                FilerLine { uplink: uplink.clone(), delay },
             )
         };
         let zero = if is_ahead { now() } else { crowd.arrival(seat) };

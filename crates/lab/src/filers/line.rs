@@ -23,7 +23,7 @@ pub(super) struct Uplink {
 
 /// Makes one filer's connections to one listener.
 #[derive(Clone, Debug)]
-pub(super) struct Line {
+pub(super) struct FilerLine {
     pub uplink: Arc<Uplink>,
     /// Each way.
     pub delay: Duration,
@@ -31,7 +31,7 @@ pub(super) struct Line {
 
 #[derive(Debug)]
 pub(super) struct Connection {
-    line: Line,
+    line: FilerLine,
     socket: Box<dyn Transport>,
     /// The two ends speak in turns, so the delay is felt once in each.
     is_sending: bool,
@@ -53,7 +53,7 @@ impl Uplink {
     }
 }
 
-impl Connector for Line {
+impl Connector for FilerLine {
     type Out = Connection;
 
     fn connect(

@@ -40,7 +40,7 @@ use crate::{
 };
 use allowance::{Allowance, Portion};
 use anyhow::{Result, ensure};
-use filing::{Filing, Receipted};
+use filing::{FilingAttempt, Receipted};
 use std::{
     sync::{Mutex, OnceLock, atomic::AtomicU64},
     thread,
@@ -223,7 +223,7 @@ impl<'a> Crowd<'a> {
     }
 
     fn file(&'a self, seat: usize, room: Portion<'a>, is_awaited: bool, is_ahead: bool) {
-        match Filing::new(self, seat, room, is_ahead).and_then(|filing| filing.run()) {
+        match FilingAttempt::new(self, seat, room, is_ahead).and_then(|filing| filing.run()) {
             _ if !is_awaited => {}
             Ok(receipted) => self.note(seat, receipted),
             Err(error) => self.run.board.end(Err(format!("the filer in seat {seat}: {error:#}"))),

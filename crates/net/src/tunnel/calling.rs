@@ -58,7 +58,7 @@ impl Attempts {
 }
 
 #[derive(Default)]
-struct Callee {
+struct CalledMember {
     asked: Option<Instant>,
     /// When the present wish for any tunnel at all began, and when it was last repeated.
     wished: Option<(Instant, Instant)>,
@@ -74,7 +74,7 @@ struct Callee {
 pub(super) struct Calls {
     station: Arc<Station>,
     /// By this node's key and the member.
-    callees: Mutex<BTreeMap<(Key, Member), Callee>>,
+    callees: Mutex<BTreeMap<(Key, Member), CalledMember>>,
 }
 
 impl Calls {
@@ -132,7 +132,11 @@ impl Calls {
         }
     }
 
-    fn next_relay(&self, (own, member): &(Key, Member), callee: &mut Callee) -> Option<Member> {
+    fn next_relay(
+        &self,
+        (own, member): &(Key, Member),
+        callee: &mut CalledMember,
+    ) -> Option<Member> {
         let doors = self.station.doors.lock();
         let usable = doors.iter().filter(|((key, door), _)| key == own && door.name != member.name);
         let usable = Vec::from_iter(usable.map(|((_, door), took)| (door, *took)));

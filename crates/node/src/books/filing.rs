@@ -1,6 +1,6 @@
 //! Hands a book and its record to the engine.
 
-use super::{OwnBooks, Reading};
+use super::{BookReading, OwnBooks};
 use crate::{
     api::{Code, Problem, Submission},
     hub::{Hub, blocking},
@@ -15,7 +15,7 @@ pub(crate) async fn submit(
     hub: &Arc<Hub>,
     session: &str,
     offer: Offer,
-    reading: Reading,
+    reading: BookReading,
 ) -> Result<Submission, Problem> {
     let (view, revision) = (hub.view(), offer.revision);
     let service = view.service()?;

@@ -24,5 +24,5 @@ pub(crate) use self::{
     filing::submit,
     layout::{Earlier, choose_layout},
     listing::{OwnBooks, abandoned},
-    record::{BookRecord, BookRecords, ReadWith, Reading, SetAside},
+    record::{BookReading, BookRecord, BookRecords, ReadWith, SetAside},
 };

@@ -47,7 +47,7 @@ pub(crate) struct SetAside {
 }
 
 /// A record but for the book's id, which the engine gives.
-pub(crate) struct Reading {
+pub(crate) struct BookReading {
     pub terms: Digest,
     pub key: Option<[u8; 16]>,
     pub request: Option<Digest>,
@@ -56,7 +56,7 @@ pub(crate) struct Reading {
     pub publication: Option<Edition>,
 }
 
-impl Reading {
+impl BookReading {
     /// What stands for a request's body. Without the key it shows nothing, and no other sender can match it.
     pub fn request(key: [u8; 16], body: &[u8]) -> Digest {
         let body = Digest::of_bytes("tidewater 1 book's body", body);

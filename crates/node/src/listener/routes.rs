@@ -141,14 +141,14 @@ async fn admit(desk: &Reception, key: PublicKey) -> Result<(), Problem> {
 }
 
 #[derive(serde::Deserialize)]
-struct Since {
+struct SinceDigest {
     since: Digest,
 }
 
 /// Clients of every release call this, so neither it nor its pass ever changes.
 async fn notice(
     Extension(guest): Extension<Guest>,
-    Query(Since { since }): Query<Since>,
+    Query(SinceDigest { since }): Query<SinceDigest>,
 ) -> Json<Notice> {
     let view = guest.desk.hub.view();
     Json(Notice::since(since, &view.epochs, crate::handover::staging::planned(&view)))

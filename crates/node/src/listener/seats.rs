@@ -34,7 +34,7 @@ pub(super) struct About {
 }
 
 /// What the engine has under a name.
-enum Found {
+enum SeatsLookup {
     /// A signed root.
     Root,
     /// The promise of one.
@@ -54,7 +54,7 @@ pub(super) async fn seat(
     let service = view.service()?.clone();
     let own = name.clone();
     let state = match service.query(move |engine, _| find(engine, &own)).await? {
-        Found::Root => {
+        SeatsLookup::Root => {
             let night = guest.desk.ended.night(hub, &name).await?;
             let proof = night.prover.prove(guest.key);
             match view.release_of(proof.root.roster) {
@@ -74,13 +74,13 @@ pub(super) async fn seat(
         }
         // A ledger that is behind may lack a night, or still have one that is cancelled.
         _ if !view.engine.active => return Err(Problem::interrupted()),
-        Found::Promise => return Err(fetching()),
-        Found::Running(proposal) => running(&guest, &service, proposal, about).await?,
-        Found::Otherwise(State::Unopened) => {
+        SeatsLookup::Promise => return Err(fetching()),
+        SeatsLookup::Running(proposal) => running(&guest, &service, proposal, about).await?,
+        SeatsLookup::Otherwise(State::Unopened) => {
             check_may_still_open(&view, &name).await?;
             State::Unopened
         }
-        Found::Otherwise(state) => state,
+        SeatsLookup::Otherwise(state) => state,
     };
     Ok(Json(Standing { roster: service.identity.roster.id(), state }))
 }
@@ -145,19 +145,19 @@ pub(super) async fn invitations(
     service.query(read).await.ok()
 }
 
-fn find(engine: &Engine, name: &str) -> Found {
+fn find(engine: &Engine, name: &str) -> SeatsLookup {
     let ledger = engine.ledger();
     match ledger.session_named(name).filter(|session| !session.is_abandoned()) {
-        _ if engine.has_seats(name) => Found::Root,
-        Some(session) => Found::Running(session.terms.proposal),
-        None if ledger.seats_roots.contains_key(name) => Found::Promise,
+        _ if engine.has_seats(name) => SeatsLookup::Root,
+        Some(session) => SeatsLookup::Running(session.terms.proposal),
+        None if ledger.seats_roots.contains_key(name) => SeatsLookup::Promise,
         None if ledger.names.contains(name) => {
             let is_void = ledger.names.earlier().usage(name).is_some_and(|it| it != Usage::Sealed)
                 || ledger.names.ending(name).is_some()
                 || engine.listing().iter().any(|it| it.abandoned && it.name == name);
-            Found::Otherwise(State::Unproven { has_result: !is_void })
+            SeatsLookup::Otherwise(State::Unproven { has_result: !is_void })
         }
-        None => Found::Otherwise(State::Unopened),
+        None => SeatsLookup::Otherwise(State::Unopened),
     }
 }
 

@@ -24,7 +24,7 @@ use tidewater_tables::{Register, differences};
 /// The most labels that a line names. Banks, filers and sessions are all named.
 const NAMED: usize = 50;
 
-type Night<'a> = (&'a KeptStatus, Description);
+type DescribedNight<'a> = (&'a KeptStatus, Description);
 
 /// Adds it to the preview of a session that reads.
 pub(crate) fn inform(hub: &Hub, proposal: &Proposal, preview: &mut Preview) -> Result<(), Problem> {
@@ -90,7 +90,7 @@ fn some<T: AsRef<str>>(labels: impl IntoIterator<Item = T>) -> Option<String> {
 }
 
 /// The labels that only one side has. One that no night has is likely a slip.
-fn unmatched(job: &Job, nights: &[Night], warnings: &mut Vec<String>) -> Vec<String> {
+fn unmatched(job: &Job, nights: &[DescribedNight], warnings: &mut Vec<String>) -> Vec<String> {
     let (declared, mut lines) = (declarations(&job.source).unwrap_or_default(), Vec::new());
     for (axis, own) in
         job.axes.iter().filter(|it| declared.is_read_along(it.0) && !nights.is_empty())
@@ -108,7 +108,11 @@ fn unmatched(job: &Job, nights: &[Night], warnings: &mut Vec<String>) -> Vec<Str
 }
 
 /// Each bank and filer that counted in only some of the nights.
-fn contributors(hub: &Hub, view: &NodeView, nights: &[Night]) -> Result<Vec<String>, Problem> {
+fn contributors(
+    hub: &Hub,
+    view: &NodeView,
+    nights: &[DescribedNight],
+) -> Result<Vec<String>, Problem> {
     let (mut lines, mut banks, mut filers) = (Vec::new(), Vec::new(), Vec::new());
     for (night, description) in nights.iter().filter(|_| nights.len() > 1) {
         if night.counted.is_empty() {
@@ -150,7 +154,7 @@ fn counted_filers(
 }
 
 /// For each of the nights' maps, the groups that do not have the same members in all.
-fn regrouped(nights: &[Night]) -> Vec<String> {
+fn regrouped(nights: &[DescribedNight]) -> Vec<String> {
     let [_, .., (_, newest)] = nights else { return Vec::new() };
     let maps = declarations(&newest.job.source).unwrap_or_default().maps;
     let line = |map: &tidewater_program::MapDeclaration| {
@@ -171,7 +175,7 @@ fn regrouped(nights: &[Night]) -> Vec<String> {
     maps.iter().filter_map(line).collect()
 }
 
-fn unreviewed((night, description): &Night) -> Option<String> {
+fn unreviewed((night, description): &DescribedNight) -> Option<String> {
     let groups =
         description.labels("group")?.iter().zip(description.job.params.get(GROUP_REVIEWED)?);
     let groups = some(groups.filter(|group| *group.1 == 0).map(|group| group.0))?;
@@ -182,7 +186,7 @@ fn other_sessions(
     hub: &Hub,
     view: &NodeView,
     proposal: &Proposal,
-    nights: &[Night],
+    nights: &[DescribedNight],
 ) -> Result<Vec<String>, Problem> {
     let mut seen = BTreeSet::from([&proposal.name]);
     let (own, banks) = (unbound(Job::clone(&proposal.job)), view.service()?.banks());

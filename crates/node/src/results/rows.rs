@@ -13,7 +13,7 @@ use tidewater_report::{Line, Night};
 use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
 /// The order of a trend's rows, by level and label.
-pub(super) type Places = HashMap<(Level, String), usize>;
+pub(super) type TrendOrder = HashMap<(Level, String), usize>;
 
 impl WholeReport {
     /// The saved lines.
@@ -74,7 +74,7 @@ impl WholeReport {
     }
 
     /// The lines of those places that this night has, in their order.
-    pub(super) fn lines_at(&self, hub: &Hub, places: &Places) -> Result<Vec<Line>, Problem> {
+    pub(super) fn lines_at(&self, hub: &Hub, places: &TrendOrder) -> Result<Vec<Line>, Problem> {
         let places = places.iter().map(|((level, label), place)| ((*level, &**label), *place));
         let places = HashMap::<_, _>::from_iter(places);
         let place = |line: &Line| places.get(&(line.level(), line.label())).copied();

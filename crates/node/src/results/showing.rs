@@ -3,7 +3,7 @@
 use super::{
     member::{WholeReport, report},
     read::has_expired,
-    rows::{Places, is_own},
+    rows::{TrendOrder, is_own},
 };
 use crate::{api::*, hub::Hub};
 use std::{collections::HashSet, sync::Arc};
@@ -83,7 +83,7 @@ fn trend(
         add(lines);
     }
     heads[0].matching = matching.len() as u64;
-    let places: Places = page(matching, wanted).into_iter().zip(0..).collect();
+    let places: TrendOrder = page(matching, wanted).into_iter().zip(0..).collect();
     if places.len() * heads.len() > MAX_TREND_ROWS {
         return Err(Problem::invalid(format_args!(
             "a trend has at most {MAX_TREND_ROWS} rows; ask for fewer nights, a search or a limit"

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidewater_base::Digest;
 use tidewater_program::Job;
 use tidewater_protocol::{
-    orders::{Documents, Source},
+    orders::{SeriesDocuments, Source},
     series::{Document, Series, StandingTerms, TermsId},
 };
 
@@ -33,8 +33,8 @@ impl NodeView {
 }
 
 /// The series' documents in the archive. A failed disk has stopped the node.
-fn documents(hub: &Hub) -> Documents<impl Fn(Digest) -> Option<Document>> {
-    Documents(|digest| hub.transact(|disk| Document::load(disk, digest)).ok()?)
+fn documents(hub: &Hub) -> SeriesDocuments<impl Fn(Digest) -> Option<Document>> {
+    SeriesDocuments(|digest| hub.transact(|disk| Document::load(disk, digest)).ok()?)
 }
 
 pub(crate) fn standing_terms(hub: &Hub, digest: Digest) -> Result<StandingTerms, Problem> {

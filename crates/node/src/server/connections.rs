@@ -32,10 +32,10 @@ pub(crate) const BOUNDS: Bounds = Bounds {
 pub(crate) struct Listeners {
     admin: (UnixListener, SocketFile),
     tokens: (UnixListener, SocketFile),
-    port: Option<Port>,
+    port: Option<ApiPort>,
 }
 
-struct Port {
+struct ApiPort {
     address: SocketAddr,
     listener: TcpListener,
     tls: Option<Mutex<Certified>>,
@@ -54,7 +54,7 @@ impl Listeners {
     /// The caller holds the data folder's lock, so an existing socket is a dead node's.
     pub async fn open(folder: &Folder, config: &Config) -> Result<Self, Error> {
         let port = match config.api {
-            Some(api) => Some(Port::open(folder, config, api).await?),
+            Some(api) => Some(ApiPort::open(folder, config, api).await?),
             None => None,
         };
         // A group that was let into the folder, such as a proxy's, may use the socket that asks for a token.
@@ -74,7 +74,7 @@ impl Listeners {
     pub(super) async fn serve(self, app: Router, hub: &Hub) {
         let Self { admin: (admin, _admin_file), tokens: (tokens, _tokens_file), port, .. } = self;
         let port = async {
-            let Some(Port { listener, tls, .. }) = port else { return };
+            let Some(ApiPort { listener, tls, .. }) = port else { return };
             let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
             tokio::join!(
                 watch_certificate(tls.as_ref(), hub, |view| &mut view.api_certificate),
@@ -89,7 +89,7 @@ impl Listeners {
     }
 }
 
-impl Port {
+impl ApiPort {
     async fn open(folder: &Folder, config: &Config, api: SocketAddr) -> Result<Self, Error> {
         let tls = match &config.tls {
             _ if config.plain => None,

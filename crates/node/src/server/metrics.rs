@@ -21,7 +21,7 @@ type SampleLabels = Vec<(&'static str, String)>;
 pub(super) async fn metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoResponse, Problem> {
     let view = hub.view();
     let status = crate::status::status(&hub, &view)?;
-    let mut page = Page::default();
+    let mut page = MetricsText::default();
     node(&mut page, &status);
     access(&mut page, &hub);
     results(&mut page, &view);
@@ -31,7 +31,7 @@ pub(super) async fn metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoResp
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0))
 }
 
-fn node(page: &mut Page, status: &Status) {
+fn node(page: &mut MetricsText, status: &Status) {
     let about = vec![
         ("bank", status.bank.clone()),
         ("roster", status.roster.to_string()),
@@ -130,7 +130,7 @@ fn node(page: &mut Page, status: &Status) {
     );
 }
 
-fn access(page: &mut Page, hub: &Hub) {
+fn access(page: &mut MetricsText, hub: &Hub) {
     let mut one = |name, help, count: &AtomicU64| {
         page.family(name, help, [(SampleLabels::new(), count.load(Ordering::Relaxed) as f64)]);
     };
@@ -143,7 +143,7 @@ fn access(page: &mut Page, hub: &Hub) {
     one("log_lines_dropped_total", "Log lines that could not be written.", &logs::DROPPED_LINES);
 }
 
-fn results(page: &mut Page, view: &NodeView) {
+fn results(page: &mut MetricsText, view: &NodeView) {
     let last_ms = view.latest().map_or(0, |last| last.delivered_unix_ms);
     let delivered = [(SampleLabels::new(), last_ms as f64 / 1000.0)];
     page.family(
@@ -211,7 +211,7 @@ fn results(page: &mut Page, view: &NodeView) {
     }
 }
 
-fn sessions(page: &mut Page, sessions: &[Session], bank: &String, view: &NodeView) {
+fn sessions(page: &mut MetricsText, sessions: &[Session], bank: &String, view: &NodeView) {
     let label = |session: &Session| ("session", session.name.clone());
     let phases = sessions.iter().map(|one| (vec![label(one), ("phase", word(one.phase))], 1.0));
     page.family("session_phase", "Always 1. The label phase gives the night's phase.", phases);
@@ -271,7 +271,7 @@ fn sessions(page: &mut Page, sessions: &[Session], bank: &String, view: &NodeVie
     items("session_demand", "Items of stock that the program needs, by kind.", |one| &one.demand);
 }
 
-fn peers(page: &mut Page, status: &Status) {
+fn peers(page: &mut MetricsText, status: &Status) {
     let mut each = |name, help, value: &dyn Fn(&Peer) -> Option<f64>| {
         let others = status.peers.iter().filter(|peer| peer.name != status.bank);
         let samples =
@@ -320,7 +320,7 @@ fn peers(page: &mut Page, status: &Status) {
     );
 }
 
-fn threads(page: &mut Page, service: &Service) {
+fn threads(page: &mut MetricsText, service: &Service) {
     let mut each = |name, help, value: fn(&TurnMeter) -> f64| {
         let meters = [("engine", &service.engine_meter), ("log", &service.log_meter)];
         let samples = meters.map(|(thread, one)| (vec![("thread", thread.to_owned())], value(one)));
@@ -338,9 +338,9 @@ fn threads(page: &mut Page, service: &Service) {
 }
 
 #[derive(Default)]
-struct Page(String);
+struct MetricsText(String);
 
-impl Page {
+impl MetricsText {
     fn family(
         &mut self,
         name: &str,
@@ -376,7 +376,7 @@ mod tests {
             "approved": true, "filed": [], "stock": {}, "demand": {}, "lots": 0, "attempt": 0,
             "step": 0, "parked": true, "abandoning": ["a", "b"],
         });
-        let mut page = Page::default();
+        let mut page = MetricsText::default();
         sessions(
             &mut page,
             &[serde_json::from_value(session).unwrap()],
@@ -389,7 +389,7 @@ mod tests {
 
     #[test]
     fn a_name_cannot_forge_a_sample() {
-        let mut page = Page::default();
+        let mut page = MetricsText::default();
         page.family("peer_up", "Help.", [(vec![("peer", "a\\\"} 1\nforged".to_owned())], 0.0)]);
         assert_eq!(page.0.lines().nth(2), Some(r#"tidewater_peer_up{peer="a\\\"} 1\nforged"} 0"#));
         assert_eq!(page.0.lines().count(), 3);

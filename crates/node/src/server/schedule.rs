@@ -1,6 +1,6 @@
 //! Endpoints that set, show and end standing orders.
 
-use super::wire::{Consent, LedgerWait, Meant, Numbered, parse};
+use super::wire::{ConsentQuery, LedgerWait, Meant, Numbered, parse};
 use crate::{
     api::*,
     authorization,
@@ -117,11 +117,11 @@ pub(super) async fn schedule(
 }
 
 /// Set the standing order of a prefix. It applies to sessions that this bank has not yet approved.
-#[utoipa::path(put, path = "/v1/schedule", params(Consent, Numbered, Replaced, LedgerWait), request_body = ScheduleRequest,
+#[utoipa::path(put, path = "/v1/schedule", params(ConsentQuery, Numbered, Replaced, LedgerWait), request_body = ScheduleRequest,
     responses((status = OK, body = Schedule, description = "The ledger has the order.")))]
 pub(super) async fn set_schedule(
     State(hub): State<Arc<Hub>>,
-    Query(consent): Query<Consent>,
+    Query(consent): Query<ConsentQuery>,
     Query(numbered): Query<Numbered>,
     Query(Replaced { replaces }): Query<Replaced>,
     Query(wait): Query<LedgerWait>,

@@ -1,6 +1,6 @@
 //! Endpoints that approve, follow and close sessions.
 
-use super::wire::{Consent, LedgerWait, Meant, Numbered, Wait, parse};
+use super::wire::{ConsentQuery, LedgerWait, Meant, Numbered, Wait, parse};
 use crate::{
     api::*,
     authorization,
@@ -52,12 +52,12 @@ pub(super) struct Caution {
 }
 
 /// Approve a session. A higher revision replaces the bank's approval of an unopened one, or takes its `cancel` back.
-#[utoipa::path(post, path = "/v1/sessions", params(Caution, Consent, Numbered, LedgerWait), request_body = SessionRequest,
+#[utoipa::path(post, path = "/v1/sessions", params(Caution, ConsentQuery, Numbered, LedgerWait), request_body = SessionRequest,
     responses((status = OK, body = Preview, description = "The ledger has the approval, or it is a query that has run on these terms.")))]
 pub(super) async fn approve(
     State(hub): State<Arc<Hub>>,
     Query(caution): Query<Caution>,
-    Query(consent): Query<Consent>,
+    Query(consent): Query<ConsentQuery>,
     Query(numbered): Query<Numbered>,
     Query(wait): Query<LedgerWait>,
     body: Bytes,

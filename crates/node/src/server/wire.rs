@@ -140,7 +140,7 @@ pub(super) fn json(value: &impl Serialize) -> Response {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Consent {
+pub(super) struct ConsentQuery {
     /// Approve even if an output shows a single bank's data to another party, as the preview's `unaggregated` says.
     #[serde(default)]
     #[param(required = false)]

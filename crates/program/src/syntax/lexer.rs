@@ -33,14 +33,14 @@ impl std::fmt::Display for Token<'_> {
 }
 
 /// A token, and where it stands.
-pub(super) struct Placed<'a> {
+pub(super) struct PlacedToken<'a> {
     pub token: Token<'a>,
     pub line: u32,
     pub span: Span,
 }
 
 /// The last token is always [`Token::End`].
-pub(super) fn tokens(source: &str) -> Result<Vec<Placed<'_>>, Error> {
+pub(super) fn tokens(source: &str) -> Result<Vec<PlacedToken<'_>>, Error> {
     if source.len() > MAX_SOURCE_BYTES {
         return Err(Error::new(1, format!("the source is longer than {MAX_SOURCE_BYTES} bytes")));
     }
@@ -57,13 +57,13 @@ pub(super) fn tokens(source: &str) -> Result<Vec<Placed<'_>>, Error> {
             let at = start + text.len() - rest.len();
             let (token, len) = token(rest)
                 .map_err(|cause| Error::new(line, cause).within(&(at..at + word(rest).len())))?;
-            tokens.push(Placed { token, line, span: at..at + len });
+            tokens.push(PlacedToken { token, line, span: at..at + len });
             rest = rest[len..].trim_ascii_start();
         }
         start += whole.len();
     }
     let (line, end) = tokens.last().map_or((1, 0), |last| (last.line, last.span.end));
-    tokens.push(Placed { token: Token::End, line, span: end..end });
+    tokens.push(PlacedToken { token: Token::End, line, span: end..end });
     Ok(tokens)
 }
 

@@ -1,6 +1,6 @@
 //! Parses statements.
 
-use super::lexer::{Placed, Token, tokens};
+use super::lexer::{PlacedToken, Token, tokens};
 use super::{
     Decimal, Function, InputStatement, KeepStatement, OutputStatement, Statement, StatementKind,
 };
@@ -48,7 +48,7 @@ pub(crate) fn labels(source: &str) -> Vec<String> {
 }
 
 pub(super) struct Parser<'a> {
-    tokens: Vec<Placed<'a>>,
+    tokens: Vec<PlacedToken<'a>>,
     at: usize,
     depth: usize,
 }

@@ -61,7 +61,7 @@ pub(crate) struct Chase {
 }
 
 /// What a dealer may disperse now.
-struct Room {
+struct DispersalRoom {
     /// How many more blobs its memory takes.
     blobs: usize,
     /// How many more the ledger would name.
@@ -136,9 +136,13 @@ impl Chase {
     }
 
     /// Drops the blobs of a long book that nobody needs from its dealer any more.
-    fn make_room(&mut self, cx: &Cx, session: &Session, dealing: &Dealing) -> Room {
+    fn make_room(&mut self, cx: &Cx, session: &Session, dealing: &Dealing) -> DispersalRoom {
         if !session.is_long(dealing.slot()) {
-            return Room { blobs: usize::MAX, places: usize::MAX, stored: PartySet::default() };
+            return DispersalRoom {
+                blobs: usize::MAX,
+                places: usize::MAX,
+                stored: PartySet::default(),
+            };
         }
         let blobs = dealing.dispersed.iter();
         let available = blobs.filter(|(_, blob)| session.blobs[blob].is_available(cx.committee));
@@ -150,7 +154,7 @@ impl Chase {
         let most = (cx.limits.tuning.dispersed_bytes / self.delta_len).max(1);
         let placed = self.begun() | dealing.dispersed.keys().copied().collect();
         let places = session.most_blobs(cx.committee, dealing).saturating_sub(placed.len());
-        Room { blobs: most.saturating_sub(self.begun().len()), places, stored }
+        DispersalRoom { blobs: most.saturating_sub(self.begun().len()), places, stored }
     }
 
     /// The parties that have lately pulled a piece, and may soon ack. A liar that trickles is among them

@@ -2,7 +2,7 @@
 
 use crate::{
     context::cx::Cx,
-    dispersal::blobs::{Blobs, Whole},
+    dispersal::blobs::{Blobs, Wholeness},
     ledger::{Dealing, Session},
 };
 use bytes::Bytes;
@@ -110,8 +110,8 @@ pub(super) fn dispersed_delta(
         return blobs.take(cx, session, blob);
     }
     match blobs.obtain(cx, session, blob) {
-        Whole::Sought => None,
-        Whole::Corrupt => Some(Bytes::new()),
-        Whole::Here => blobs.wholes.get(cx.disk, blob),
+        Wholeness::Sought => None,
+        Wholeness::Corrupt => Some(Bytes::new()),
+        Wholeness::Here => blobs.wholes.get(cx.disk, blob),
     }
 }

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     ChoreKind,
-    context::{chores::Awaited, cx::Cx, waits::Wait},
+    context::{chores::ChoreResult, cx::Cx, waits::Wait},
     ledger::{Dealing, Session},
 };
 use std::sync::Arc;
@@ -21,17 +21,17 @@ pub(super) enum LongCheck {
     Due(Sample),
     Running {
         is_of_slip: bool,
-        result: Awaited<(Sample, Finding, Place)>,
+        result: ChoreResult<(Sample, Finding, CheckPlace)>,
     },
 }
 
 /// Held by a chore and then by its result. So the check of a book that its bank has replaced still counts.
 #[derive(Clone, Default)]
-pub(super) struct Place(Arc<()>);
+pub(super) struct CheckPlace(Arc<()>);
 
 /// Counts the checks that are running.
 #[derive(Default)]
-pub(super) struct Places(Place);
+pub(super) struct Places(CheckPlace);
 
 impl Places {
     /// Whether one more check of a book with so long a Δ may run. There is room for two turns' worth, so

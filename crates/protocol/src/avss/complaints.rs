@@ -30,7 +30,7 @@ use super::{
 use crate::{
     BlobId, DealingId, Halt,
     context::{
-        chores::Awaited,
+        chores::ChoreResult,
         cx::{Cx, Timer, one},
         waits::Wait,
     },
@@ -50,7 +50,7 @@ pub(super) struct Complaints {
 }
 
 enum Rehearsal {
-    Running(Awaited<bool>),
+    Running(ChoreResult<bool>),
     Passed,
 }
 

@@ -35,14 +35,14 @@ pub(super) struct Strips {
     /// The [`Cx::epoch`] at which it was last compared with the ledger.
     epoch: u64,
     /// The live books and undos of which this member has no strip that the header names.
-    sought: BTreeMap<DealingId, Search>,
+    sought: BTreeMap<DealingId, StripSearch>,
     /// The tranche's mask lot, and the wait for its fold.
     tranche: Option<(LotId, Timer)>,
     is_overdue: bool,
 }
 
 #[derive(Default)]
-struct Search {
+struct StripSearch {
     /// What the carrier sent ahead of the header.
     parked: Option<Bytes>,
     /// Whether the carrier has sent something other than the strip.
@@ -132,7 +132,7 @@ fn is_being_folded(session: &Session, dealing: DealingId) -> bool {
     session.filers.is_in_tranche(session.filers.book_of(dealing).0)
 }
 
-impl Search {
+impl StripSearch {
     /// This member's strip, once it and the header have come and it has passed its test.
     fn ask_carrier(
         &mut self,

@@ -22,9 +22,9 @@ impl Chore {
     pub(super) fn new<T: Send + 'static>(
         kind: ChoreKind,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> (Self, Awaited<T>) {
+    ) -> (Self, ChoreResult<T>) {
         let ((done, result), running) = (mpsc::channel(), Arc::new(()));
-        let awaited = Awaited { result, running: Arc::downgrade(&running) };
+        let awaited = ChoreResult { result, running: Arc::downgrade(&running) };
         (Self { kind, work: Box::new(move || drop((done.send(work()), running))) }, awaited)
     }
 
@@ -35,12 +35,12 @@ impl Chore {
 }
 
 /// The result of a chore, once that is done.
-pub(crate) struct Awaited<T> {
+pub(crate) struct ChoreResult<T> {
     result: mpsc::Receiver<T>,
     running: Weak<()>,
 }
 
-impl<T> Awaited<T> {
+impl<T> ChoreResult<T> {
     pub fn take(&self) -> Option<T> {
         self.result.try_recv().ok()
     }

@@ -1,6 +1,6 @@
 //! What every task is handed on a turn.
 
-use super::{asking::Asking, chores::Awaited, reputation::Reputation, view::View, waits::Wait};
+use super::{asking::Asking, chores::ChoreResult, reputation::Reputation, view::View, waits::Wait};
 use crate::{
     Chore, ChoreKind, Clock, Halt, Ledger, Limits, Links, Motion, Offence, Receipt, Refusal, Reply,
     Request, Topic, Vote,
@@ -207,7 +207,7 @@ impl<'a> Cx<'a> {
     pub fn chore<T: Send + 'static>(
         &mut self,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> Awaited<T> {
+    ) -> ChoreResult<T> {
         self.chore_of(ChoreKind::Own, work)
     }
 
@@ -216,7 +216,7 @@ impl<'a> Cx<'a> {
         &mut self,
         kind: ChoreKind,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> Awaited<T> {
+    ) -> ChoreResult<T> {
         let (chore, awaited) = Chore::new(kind, work);
         self.io.chores.push(chore);
         awaited

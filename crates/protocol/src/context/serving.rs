@@ -63,14 +63,14 @@ pub(crate) struct Serving {
     prompt: BTreeMap<Request, BTreeMap<(Party, u64), bool>>,
     peers: Vec<Asker>,
     /// The answers that were lately given, by asker and class of request.
-    given: BTreeMap<(Party, Request), Given>,
+    given: BTreeMap<(Party, Request), GivenAnswer>,
     forgotten: Duration,
     /// The budget is spent up to this time.
     spent_until: Duration,
 }
 
 #[derive(Clone, Copy)]
-struct Given {
+struct GivenAnswer {
     /// When it was last given.
     when: Duration,
     /// How often before that.
@@ -343,7 +343,7 @@ impl Serving {
         let last = self.given.get(&class).copied();
         let depth = if urgency == Urgency::Prompt { PROMPT_DEPTH } else { 1 };
         let queued = &mut turn.queued[asker][urgency as usize];
-        let due = last.map_or(now, |Given { when, repeats }| {
+        let due = last.map_or(now, |GivenAnswer { when, repeats }| {
             when + REPEAT * (1 << repeats.min(request.max_doublings()))
         });
         if *queued >= depth * turn.limits.tuning.queued_bytes || due > now {
@@ -376,7 +376,7 @@ impl Serving {
         *queued += length;
         tracing::trace!(length, asker, ?request, "served");
         let repeats = last.map_or(0, |last| last.repeats + 1);
-        self.given.insert(class, Given { when: now, repeats });
+        self.given.insert(class, GivenAnswer { when: now, repeats });
         turn.effects.sends.extend(parts(ticket, urgency, bytes).map(|part| (asker, part)));
         Look::Done(price.max(length))
     }

@@ -24,7 +24,7 @@ const SPARE_EVERY: usize = 8;
 
 /// Whether a whole blob is here.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Whole {
+pub(crate) enum Wholeness {
     Here,
     Sought,
     /// Its fragments are no encoding of anything, which every party finds alike.
@@ -159,14 +159,14 @@ impl Blobs {
     }
 
     /// Seeks a whole blob from its fragments.
-    pub fn obtain(&mut self, cx: &mut Cx, session: &Session, id: BlobId) -> Whole {
+    pub fn obtain(&mut self, cx: &mut Cx, session: &Session, id: BlobId) -> Wholeness {
         if self.wholes.has(id) {
-            return Whole::Here;
+            return Wholeness::Here;
         }
         match self.rebuild(cx, session, id) {
             Ok((bytes, encoded)) => {
                 self.keep(cx, session, id, bytes, encoded.fragment(cx.me));
-                Whole::Here
+                Wholeness::Here
             }
             Err(whole) => whole,
         }
@@ -181,7 +181,7 @@ impl Blobs {
             .or_else(|()| self.rebuild(cx, session, id).map(|it| it.0))
         {
             Ok(bytes) => Some(bytes),
-            Err(whole) => (whole == Whole::Corrupt).then(Bytes::new),
+            Err(whole) => (whole == Wholeness::Corrupt).then(Bytes::new),
         }
     }
 
@@ -190,13 +190,13 @@ impl Blobs {
         cx: &mut Cx,
         session: &Session,
         id: BlobId,
-    ) -> Result<(Bytes, blob::Encoded), Whole> {
+    ) -> Result<(Bytes, blob::Encoded), Wholeness> {
         if self.corrupt.contains(&id) {
-            return Err(Whole::Corrupt);
+            return Err(Wholeness::Corrupt);
         }
         let blob = &session.blobs[&id];
         if !blob.is_available(cx.committee) {
-            return Err(Whole::Sought);
+            return Err(Wholeness::Sought);
         }
         let under_way: u64 = self.rebuilds.values().map(|rebuild| rebuild.len).sum();
         if !self.rebuilds.contains_key(&id) && under_way >= cx.limits.tuning.rebuilt_bytes {
@@ -204,7 +204,7 @@ impl Blobs {
             if self.rebuilds.values().any(|rebuild| !rebuild.is_wanted) {
                 cx.wake_at(cx.now() + cx.wait(Wait::Room));
             }
-            return Err(Whole::Sought);
+            return Err(Wholeness::Sought);
         }
         let Rebuild { len, is_wanted, holders, fragments: found } =
             self.rebuilds.entry(id).or_default();
@@ -229,13 +229,13 @@ impl Blobs {
             }
         }
         if found.len() <= cx.committee.t() {
-            return Err(Whole::Sought);
+            return Err(Wholeness::Sought);
         }
         cx.again();
         let rebuilt = blob::rebuild(cx.committee, &blob.root, found);
         self.rebuilds.remove(&id);
         self.corrupt.extend(rebuilt.is_none().then_some(id));
-        rebuilt.ok_or(Whole::Corrupt)
+        rebuilt.ok_or(Wholeness::Corrupt)
     }
 
     pub fn serve_fragment(&self, view: &mut View, session: &Session, id: BlobId) -> Serve {

@@ -2,7 +2,7 @@
 
 use super::{
     Topic,
-    blobs::{Blobs, Whole},
+    blobs::{Blobs, Wholeness},
 };
 use crate::{
     BlobId, DealingId,
@@ -40,7 +40,7 @@ impl Rig {
     }
 
     /// Seeks them all, and says how the first stands.
-    fn turn(&mut self) -> Whole {
+    fn turn(&mut self) -> Wholeness {
         self.station.turn(&self.bench, |cx, session| {
             self.blobs.advance(cx, session);
             self.ids.iter().map(|id| self.blobs.obtain(cx, session, *id)).collect::<Vec<_>>()[0]
@@ -66,14 +66,14 @@ fn encode(byte: u8, len: usize) -> Encoded {
 fn a_few_holders_are_asked_and_more_only_when_they_lie_or_are_silent() {
     let encoded = encode(1, 100);
     let mut rig = Rig::new(&[&encoded]);
-    assert!(rig.turn() == Whole::Sought && rig.asked(0) == [1, 2, 3, 4]);
+    assert!(rig.turn() == Wholeness::Sought && rig.asked(0) == [1, 2, 3, 4]);
     rig.hear(&[1], &encode(2, 100));
     rig.hear(&[2], &encoded);
-    assert!([rig.turn(), rig.turn()] == [Whole::Sought; 2] && rig.asked(0) == [3, 4, 5]);
+    assert!([rig.turn(), rig.turn()] == [Wholeness::Sought; 2] && rig.asked(0) == [3, 4, 5]);
     rig.station.now += Duration::from_secs(2);
-    assert!(rig.turn() == Whole::Sought && rig.asked(0) == [3, 4, 5, 6]);
+    assert!(rig.turn() == Wholeness::Sought && rig.asked(0) == [3, 4, 5, 6]);
     rig.hear(&[5, 6], &encoded);
-    assert!(rig.turn() == Whole::Here && rig.station.accused() == set([1]));
+    assert!(rig.turn() == Wholeness::Here && rig.station.accused() == set([1]));
     assert_eq!(rig.blobs.wholes.get(&mut rig.station.disk, rig.ids[0]).unwrap(), vec![1; 100]);
 }
 
@@ -87,7 +87,7 @@ fn fragments_that_are_no_codeword_are_corrupt_whichever_come() {
         let mut rig = Rig::new(&[&forged]);
         rig.turn();
         rig.hear(&holders, &forged);
-        assert!(rig.turn() == Whole::Corrupt && rig.station.accused().is_empty());
+        assert!(rig.turn() == Wholeness::Corrupt && rig.station.accused().is_empty());
     }
 }
 
@@ -98,7 +98,7 @@ fn large_blobs_are_rebuilt_one_after_another() {
     rig.turn();
     assert!(rig.asked(1).is_empty());
     rig.hear(&[1, 2, 3], &first);
-    assert!(rig.turn() == Whole::Here && rig.asked(1) == [1, 2, 3, 4]);
+    assert!(rig.turn() == Wholeness::Here && rig.asked(1) == [1, 2, 3, 4]);
 }
 
 /// A night may have t of those blobs for each book, and the disk has room only for their fragments.
@@ -128,7 +128,7 @@ fn holders_that_answer_one_by_one_cost_only_a_few_waits() {
     let bench = Bench::among(100, crate::Limits::tiny(), Default::default());
     let encoded = Encoded::new(bench.committee, &[1; 100]);
     let mut rig = Rig::on(bench, &[&encoded]);
-    while rig.turn() == Whole::Sought {
+    while rig.turn() == Wholeness::Sought {
         let (liars, honest): (Vec<_>, _) = rig.asked(0).into_iter().partition(|peer| *peer <= 33);
         rig.station.now += Duration::from_millis(1900);
         rig.hear(&[&liars[..1], &honest].concat(), &encoded);

@@ -91,10 +91,10 @@ impl Engine {
         session: SessionId,
         dealing: crate::DealingId,
     ) -> Option<tidewater_sharing::dealing::Header> {
-        use crate::{avss::headers::Headers, kept::store::Shelves};
+        use crate::{avss::headers::Headers, kept::store::KeeperDisk};
         let keeper = self.ledger().keeper(session);
         match keeper.and_then(|keeper| self.ledger().kept.named(&keeper.session.terms.name)) {
-            Some(night) => Headers::load(&mut Shelves::of(disk, night), session, dealing),
+            Some(night) => Headers::load(&mut KeeperDisk::of(disk, night), session, dealing),
             None => Headers::load(disk, session, dealing),
         }
     }

@@ -7,7 +7,7 @@ use crate::{
     filers::fold::{Sources, base_shares},
     kept::{
         KeptNight, first_lot,
-        store::{self, Shelves},
+        store::{self, KeeperDisk},
     },
     ledger::Session,
     results::Results,
@@ -49,7 +49,7 @@ impl FormerWork {
         if !self.is_working {
             return;
         }
-        let disk = &mut Shelves::at(cx.disk, night, self.epoch);
+        let disk = &mut KeeperDisk::at(cx.disk, night, self.epoch);
         let (identity, changed) = (&self.identity, cx.changed || !was_working);
         let cx = &mut Cx { identity, disk, io: cx.io, changed, ..*cx };
         self.tasks.advance_lots(cx, session, None);
@@ -72,7 +72,7 @@ impl FormerWork {
         topic: Topic,
         asker: Party,
     ) -> Serve {
-        let disk = &mut Shelves::at(view.disk, night, self.epoch);
+        let disk = &mut KeeperDisk::at(view.disk, night, self.epoch);
         let view = &mut View { identity: &self.identity, disk, ..*view };
         self.tasks.serve(view, session, None, None, topic, asker)
     }
@@ -96,7 +96,7 @@ pub(super) fn open_base(
         first_lot::take(cx, (&night.name, roster, base.lot), (from, keeper), is_handed_over)
     });
     let z = base.and_then(|base| Some((base.blob, store::take_opened(cx.disk, &night.name)?)));
-    let cx = &mut Cx { disk: &mut Shelves::at(cx.disk, night, epoch), io: cx.io, ..*cx };
+    let cx = &mut Cx { disk: &mut KeeperDisk::at(cx.disk, night, epoch), io: cx.io, ..*cx };
     saved.into_iter().flatten().for_each(|(key, value)| cx.disk.put(&key, value));
     let mut tasks = NightWork::on_shelves(cx, session, keeper);
     tasks.blobs.adopt(cx, session, z.into_iter().collect());

@@ -25,7 +25,7 @@ use crate::{
     kept::{
         BaseId, Keeper, KeptNight, Motion,
         first_lot::{self, FirstLots},
-        store::{self, DESCRIPTIONS, Shelves},
+        store::{self, DESCRIPTIONS, KeeperDisk},
     },
     ledger::Session,
     member::{desk::Desk, proposals::Proposals},
@@ -133,7 +133,7 @@ impl Keeping {
             let is_awake = matches!(work.phase, KeptWorkPhase::Working | KeptWorkPhase::Tidying);
             if is_checked || is_awake || work.held.is_none() || !keeper.is_quiet() {
                 let thorough = cx.thorough || work.phase != KeptWorkPhase::Working;
-                let (disk, changed) = (&mut Shelves::of(cx.disk, night), cx.changed || thorough);
+                let (disk, changed) = (&mut KeeperDisk::of(cx.disk, night), cx.changed || thorough);
                 let cx = &mut Cx { disk, io: cx.io, thorough, changed, ..*cx };
                 // The cut-off that it would make way for may be that of a session which waits for it.
                 let is_awaited = || night.readable().is_none() && ledger.has_reader(&night.name);
@@ -257,7 +257,7 @@ impl Keeping {
         let Some((work, night)) = self.works.get_mut(&session.id).zip(night) else {
             return Serve::Later;
         };
-        let view = &mut View { disk: &mut Shelves::of(view.disk, night), ..*view };
+        let view = &mut View { disk: &mut KeeperDisk::of(view.disk, night), ..*view };
         work.tasks.serve(view, session, None, None, topic, asker)
     }
 

@@ -1,6 +1,6 @@
 //! One party's work on one session, in the order in which a night's data flows.
 
-use super::watch::{Headway, Losses, StallWatch};
+use super::watch::{Losses, SharesHeadway, StallWatch};
 use crate::{
     Batch, LotId, Request, SessionId, Topic,
     annex::opening::AnnexOpening,
@@ -115,7 +115,7 @@ impl NightWork {
         let acked = self.receiver.take_loss();
         let inputs = self.receiver.missing_inputs().map(|id| &session.avss.dealings[&id]);
         let mut lots = PartySet::default();
-        let mut headway = Headway::default();
+        let mut headway = SharesHeadway::default();
         if acked {
             lots = self.tape.stock.lost_dealers(cx, session, &self.holdings);
             // Books go ahead of lots on a link.

@@ -40,12 +40,12 @@ pub(crate) struct Losses {
     pub attempt_blobs: bool,
     /// Whether it has lost something of filers' books, or of their total.
     pub books: bool,
-    pub headway: Headway,
+    pub headway: SharesHeadway,
 }
 
 /// How far a party has come in regaining its shares. It changes with each part that arrives.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Headway {
+pub(crate) struct SharesHeadway {
     /// The dealings that it holds.
     pub held: usize,
     /// The parts that have come of others.

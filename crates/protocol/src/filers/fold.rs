@@ -15,7 +15,7 @@ use crate::{
     Batch, DealingId, Halt, LotId,
     avss::holdings::{HeldShares, Holdings},
     context::{cx::Cx, serving::Serve, view::View},
-    dispersal::blobs::{Blobs, Whole},
+    dispersal::blobs::{Blobs, Wholeness},
     ledger::Session,
     online::opener::{Opener, Subscription},
     preprocessing::stock::Stockroom,
@@ -270,7 +270,7 @@ pub(crate) fn base_shares(
     };
     let masks = from.stock.masks(lot)?;
     let whole = from.blobs.obtain(cx, session, blob);
-    require(whole == Whole::Here)?;
+    require(whole == Wholeness::Here)?;
     let mut shares = from.blobs.wholes.read(cx.disk, blob, |z| ring::decode(totals, &z))?;
     // z is public, so z less a share of g is a share of the total z - g.
     for (shares, masks) in shares.iter_mut().zip(masks) {

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Attested, Ledger, SessionId, Statement, Verdict, Vote,
-    context::{chores::Awaited, cx::Cx, search::Search, serving::Serve, view::View},
+    context::{chores::ChoreResult, cx::Cx, search::Search, serving::Serve, view::View},
     ledger::Session,
     member::proposals::Proposals,
     results::{Signatures, archive::PROPOSALS},
@@ -45,7 +45,7 @@ pub(crate) struct Roots {
     /// Every roster so far, by fingerprint.
     rosters: BTreeMap<Digest, Arc<Roster>>,
     /// For each session with filers in the ledger, once its proposal is here.
-    drafts: BTreeMap<SessionId, Draft>,
+    drafts: BTreeMap<SessionId, RootDraft>,
     /// The signatures that came with those on each sealed session's verdict. None is checked yet.
     unchecked: BTreeMap<SessionId, BTreeMap<Party, Signature>>,
     endings: BTreeMap<String, Signatures>,
@@ -56,10 +56,10 @@ pub(crate) struct Roots {
 }
 
 #[derive(Default)]
-struct Draft {
+struct RootDraft {
     register: Vec<PublicKey>,
     /// The tree of a long register would hold the evaluation up, so it is hashed beside that.
-    hashing: Option<Awaited<Digest>>,
+    hashing: Option<ChoreResult<Digest>>,
     /// Soon after the seal.
     top: Option<Digest>,
     /// The names of the outputs that filers get.
@@ -212,7 +212,8 @@ impl Roots {
                 let register = Vec::from_iter(Filer::all_of(&proposal.job).map(|it| it.key));
                 self.learn(cx.disk, register.iter().copied());
                 let reported = declarations(&proposal.job.source).unwrap_or_default().reported();
-                self.drafts.insert(session.id, Draft { register, reported, ..Draft::default() });
+                self.drafts
+                    .insert(session.id, RootDraft { register, reported, ..RootDraft::default() });
             }
             let draft = self.drafts.get_mut(&session.id);
             if let Some(draft) = draft.filter(|it| session.is_sealed() && it.top.is_none()) {

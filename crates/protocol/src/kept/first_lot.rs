@@ -3,7 +3,7 @@
 //! That lot is dealt in the night's own session, whose shelves end with the epoch. A member that has vouched for it may
 //! follow its peers into the next without having seen it become a base.
 
-use super::store::{PREFIX, Shelves, digest};
+use super::store::{KeeperDisk, PREFIX, digest};
 use crate::{
     LotId, SessionId,
     context::{cx::Cx, storage},
@@ -13,11 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, Party, Table};
 
 /// A night, whose copy it is in which roster, and the lot.
-type Place = ((Digest, Digest), u64);
+type NightLot = ((Digest, Digest), u64);
 
-const COPIES: Table<Place, ()> = Table::secret("kept/first-lot", 1);
+const COPIES: Table<NightLot, ()> = Table::secret("kept/first-lot", 1);
 
-fn place(night: &str, (roster, me): (Digest, Party), lot: LotId) -> Place {
+fn place(night: &str, (roster, me): (Digest, Party), lot: LotId) -> NightLot {
     ((digest(night), owner(roster, me)), lot.0)
 }
 
@@ -25,11 +25,11 @@ fn owner(roster: Digest, me: Party) -> Digest {
     Digest::of("tidewater 1 first lot's owner", &(roster, me))
 }
 
-fn prefix(((night, owner), lot): Place) -> String {
+fn prefix(((night, owner), lot): NightLot) -> String {
     format!("{PREFIX}copies/{night}/{owner}/{lot}/")
 }
 
-fn erase(disk: &mut dyn Disk, place: Place) {
+fn erase(disk: &mut dyn Disk, place: NightLot) {
     disk.remove_prefix(&prefix(place));
     COPIES.remove(disk, &place);
 }
@@ -50,7 +50,7 @@ impl FirstLots {
                 if copied.is_empty() {
                     COPIES.put(cx.disk, &place, &());
                 }
-                Shelves::under(cx.disk, prefix(place)).put(&key, value);
+                KeeperDisk::under(cx.disk, prefix(place)).put(&key, value);
                 copied.insert(key);
             }
         }
@@ -88,7 +88,8 @@ pub(crate) fn take(
     is_wanted: impl Fn(u64) -> bool,
 ) -> Vec<(String, Bytes)> {
     let place = place(night, (roster, cx.me), lot);
-    let saved = storage::copies(&mut Shelves::under(cx.disk, prefix(place)), from, to, is_wanted);
+    let saved =
+        storage::copies(&mut KeeperDisk::under(cx.disk, prefix(place)), from, to, is_wanted);
     erase(cx.disk, place);
     saved
 }

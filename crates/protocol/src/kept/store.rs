@@ -188,12 +188,12 @@ pub(crate) fn erase_expired(
 }
 
 /// A disk as a keeper's tasks see it: their shelves lie with the night's other secrets.
-pub(crate) struct Shelves<'a> {
+pub(crate) struct KeeperDisk<'a> {
     disk: &'a mut dyn Disk,
     prefix: String,
 }
 
-impl<'a> Shelves<'a> {
+impl<'a> KeeperDisk<'a> {
     pub fn of(disk: &'a mut dyn Disk, night: &KeptNight) -> Self {
         Self::at(disk, night, night.epoch)
     }
@@ -214,7 +214,7 @@ impl<'a> Shelves<'a> {
     }
 }
 
-impl Disk for Shelves<'_> {
+impl Disk for KeeperDisk<'_> {
     fn get(&mut self, key: &str) -> Option<Bytes> {
         self.disk.get(&self.path(key))
     }

@@ -77,7 +77,7 @@ impl Ledger {
 
 /// How long one party lets sessions wait for a change that names no time.
 #[derive(Default)]
-pub(super) struct Patience {
+pub(super) struct ChangePatience {
     /// How many sessions have opened. It begins afresh with each.
     opened: usize,
     /// Runs while the wait has no end in sight.
@@ -85,7 +85,7 @@ pub(super) struct Patience {
     is_spent: bool,
 }
 
-impl Patience {
+impl ChangePatience {
     pub fn is_spent(&mut self, cx: &mut Cx) -> bool {
         let (ledger, committee, now) = (cx.ledger, cx.committee, cx.clock.unix.as_secs());
         let waiting = Vec::from_iter(ledger.later_sessions(committee).map(|terms| terms.cutoff));

@@ -4,7 +4,7 @@
 use super::{
     Approval, Change, Command, Copies, Endings, Finding, Handover, HandoverPhase, Key, PATIENCE_S,
     Request, STATES, Stage, Vote,
-    holding::{Patience, Postponing},
+    holding::{ChangePatience, Postponing},
     keys::Keys,
 };
 use crate::{
@@ -33,7 +33,7 @@ pub(crate) struct Membership {
     told: Option<(Digest, bool)>,
     /// What it last said of a test run, with the digest of that approval.
     tested: Option<(Digest, Finding)>,
-    patience: Patience,
+    patience: ChangePatience,
     postponing: Postponing,
     keys: Keys,
     /// What this party signs. It is set only with the saving of the state that it names.
@@ -53,7 +53,7 @@ impl Membership {
         Self {
             told: None,
             tested: None,
-            patience: Patience::default(),
+            patience: ChangePatience::default(),
             postponing: Postponing::default(),
             keys: Keys::default(),
             change: None,

@@ -6,14 +6,14 @@
 use super::api::Setback;
 use crate::{
     Refusal,
-    context::{chores::Awaited, cx::Cx},
+    context::{chores::ChoreResult, cx::Cx},
 };
 use std::sync::{Arc, OnceLock};
 
 /// Why a step has not come to its end.
 pub(super) enum Stop {
     /// It goes on when this chore is done.
-    Busy(Awaited<()>),
+    Busy(ChoreResult<()>),
     Setback(Setback),
 }
 

@@ -28,6 +28,6 @@ pub use names::{NightName, date_in, is_night_of, session_name, utc_date, was_nig
 pub use order::{LATEST_JOIN_S, LOOK_BACK_S, StandingOrder};
 pub use reads::{bind_nights, undescribed};
 pub use sorting::{Rank, Timing};
-pub use sources::{Documents, Source};
+pub use sources::{SeriesDocuments, Source};
 pub(crate) use task::OrderTask;
 pub use view::{Delivered, OrderView};

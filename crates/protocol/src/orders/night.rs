@@ -8,13 +8,13 @@ use super::{
     newest::scheduled,
     order::StandingOrder,
     reads::bind_nights,
-    sources::{Documents, Source, absent},
+    sources::{SeriesDocuments, Source, absent},
     view::OrderView,
 };
 use crate::{
     Cutoff, MAX_APPROVALS, Phase, Proposal, Resources, SessionStatus, Status,
     archive::PROPOSALS,
-    context::{chores::Awaited, cx::Cx, waits::Wait},
+    context::{chores::ChoreResult, cx::Cx, waits::Wait},
     decisions::{Command, Decision, Subject, Value},
     engine::tasks::Tasks,
     kept::store::DESCRIPTIONS,
@@ -119,7 +119,7 @@ impl DueSession {
     }
 
     /// Tries once, unless the last try has just been refused. It gives its remark, or the chore that it waits for.
-    pub fn attend(&mut self, view: &OrderView, turn: &mut Turn) -> Result<Remark, Awaited<()>> {
+    pub fn attend(&mut self, view: &OrderView, turn: &mut Turn) -> Result<Remark, ChoreResult<()>> {
         let (now, pause) = (turn.cx.now(), turn.cx.wait(Wait::Refused));
         let series = view.followed(&self.order);
         let tables = series.and_then(|series| Some(series.night(&self.night.name)?.tables));
@@ -432,7 +432,7 @@ impl DueSession {
                 source.documents().into_iter().map(load).collect::<Result<_, Setback>>()?;
             let (order, night) = (self.order.clone(), self.night.clone());
             Ok(move || {
-                let documents = Documents(|digest| found.get(&digest).cloned());
+                let documents = SeriesDocuments(|digest| found.get(&digest).cloned());
                 let (terms, job) = documents.load(source, &order)?;
                 Ok(Proposal { job, cold: terms.cold, ..order.proposal(&night) })
             })

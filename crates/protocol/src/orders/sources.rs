@@ -35,9 +35,9 @@ impl Source {
 }
 
 /// Reads the series' documents with a function that finds one by its digest. The engine fetches all that nights need.
-pub struct Documents<F>(pub F);
+pub struct SeriesDocuments<F>(pub F);
 
-impl<F: Fn(Digest) -> Option<Document>> Documents<F> {
+impl<F: Fn(Digest) -> Option<Document>> SeriesDocuments<F> {
     fn document(&self, digest: Digest) -> Result<Document, Setback> {
         self.0(digest).ok_or_else(absent)
     }

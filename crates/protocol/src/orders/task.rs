@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Status,
     archive::Listed,
-    context::{chores::Awaited, cx::Cx, waits::Wait},
+    context::{chores::ChoreResult, cx::Cx, waits::Wait},
     engine::tasks::Tasks,
     series::{self, Document},
 };
@@ -57,7 +57,7 @@ struct Round {
     /// The nights that it has attended to, each with its order.
     attended: BTreeSet<(Digest, String)>,
     remarks: BTreeMap<String, Remark>,
-    chore: Option<Awaited<()>>,
+    chore: Option<ChoreResult<()>>,
 }
 
 /// What lasts from one round to the next.
@@ -73,7 +73,7 @@ struct Attendance {
 
 /// Why a round goes on in a later turn.
 enum Pause {
-    Chore(Awaited<()>),
+    Chore(ChoreResult<()>),
     /// The status does not show a command that it has given.
     Acted,
 }

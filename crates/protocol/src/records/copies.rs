@@ -6,7 +6,7 @@
 
 use super::{
     copied::Copied,
-    own::Own,
+    own::RecordMaker,
     piece::{Bucket, Head, Kind, Name, reader_mark},
     store::Store,
     usage::FULL_PERCENT,
@@ -44,7 +44,7 @@ impl Extent {
 
 /// What a bank notes of its own copy, in that record's stamp.
 #[derive(Clone, Copy)]
-struct Stamp {
+struct CopyStamp {
     extent: Extent,
     /// Whether the bank has discarded the result.
     is_discarded: bool,
@@ -52,7 +52,7 @@ struct Stamp {
     farewell: [u8; 30],
 }
 
-impl Stamp {
+impl CopyStamp {
     fn of(head: &Head) -> Self {
         let [extent, is_discarded, farewell @ ..] = head.stamp.0;
         Self {
@@ -101,7 +101,7 @@ fn readers(copy: &Copied) -> Vec<ReaderKey> {
     proposal.iter().flat_map(|it| Reader::all_of(&it.job)).map(|reader| reader.key).collect()
 }
 
-impl Own {
+impl RecordMaker {
     /// Has every member's listener answer these readers, although it may have no terms that name them.
     pub(super) fn name_readers(
         &mut self,
@@ -129,14 +129,15 @@ impl Own {
             (results.epoch(place.roster)?, CERTIFICATES.get(cx.disk, &place)?);
         let bucket = Bucket::of(place.roster, &certificate.statement.session);
         let kind = Kind::Copy(place.sequence);
-        let made = store.own_copy(bucket, kind).map(|head| (Stamp::of(head), store.is_whole(head)));
+        let made =
+            store.own_copy(bucket, kind).map(|head| (CopyStamp::of(head), store.is_whole(head)));
         let is_discarded = EXPIRED.contains(cx.disk, &place);
         require(made.is_some() || is_scarce)?;
         let bank = &cx.identity.roster.cards()[cx.me].name;
         let without =
             self.successor.iter().find(|next| next.cards().iter().all(|it| it.name != *bank));
         let [farewell @ .., _, _] = without.map(|next| next.id()).unwrap_or_default().0;
-        let stamp = |extent| Stamp { extent, is_discarded, farewell };
+        let stamp = |extent| CopyStamp { extent, is_discarded, farewell };
         let is_due = |extent| made.is_none_or(|made| stamp(extent).replaces(made));
         let here =
             Extent::new(!archive::is_absent(cx.disk, place), ANNEXES.contains(cx.disk, &place));
@@ -182,9 +183,9 @@ impl Own {
 
 /// The copies that this party has not opened, by the place that each claims.
 #[derive(Default)]
-pub(super) struct Unopened(BTreeMap<Place, BTreeSet<Name>>);
+pub(super) struct UnopenedCopies(BTreeMap<Place, BTreeSet<Name>>);
 
-impl Unopened {
+impl UnopenedCopies {
     /// Takes note of a piece that has come, if it makes a copy whole.
     pub fn note(&mut self, store: &Store, name: Name) {
         if let Kind::Copy(sequence) = name.kind
@@ -207,7 +208,7 @@ impl Unopened {
         let mut names = self.0.remove(&place)?;
         let mut own = names.iter().filter(|it| **it == store.name(it.bucket, it.kind));
         let is_discarded =
-            own.any(|it| store.copy(it).is_some_and(|it| Stamp::of(it).is_discarded));
+            own.any(|it| store.copy(it).is_some_and(|it| CopyStamp::of(it).is_discarded));
         while results.sought().any(|sought| sought == place)
             && let Some(name) = names.pop_first()
         {

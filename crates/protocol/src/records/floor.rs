@@ -8,7 +8,7 @@
 //! Its copies have a floor of their own, which waits until its disk has had room for them all.
 
 use super::{
-    own::Own,
+    own::RecordMaker,
     piece::{Bucket, COPIES_FLOOR, FLOOR, Head, Kind},
     signers::Signers,
     store::Store,
@@ -33,10 +33,10 @@ pub(super) struct Raising {
     /// When it stops waiting for the peers that it can do without.
     patience: Option<Duration>,
     has_warned: bool,
-    pass: Option<Pass>,
+    pass: Option<FloorPass>,
 }
 
-struct Pass {
+struct FloorPass {
     floor: u64,
     /// Whether all of the bank's copies are among the records.
     has_copies: bool,
@@ -52,7 +52,7 @@ impl Raising {
     pub fn advance(
         &mut self,
         cx: &mut Cx,
-        (own, store): (&mut Own, &mut Store),
+        (own, store): (&mut RecordMaker, &mut Store),
         (signers, heard): (&Signers, PartySet),
         results: &Results,
     ) {
@@ -65,12 +65,8 @@ impl Raising {
             let heads = store.own_from(Bucket::default());
             let left = heads.map(|head| (head.name.bucket, head.name.kind)).collect();
             // Only a thief of the present key can have used up its serials.
-            self.pass = (floor > store.own_floor(FLOOR) && floor < own.serials.1).then(|| Pass {
-                floor,
-                has_copies: true,
-                left,
-                end: own.lanes.position(),
-            });
+            self.pass = (floor > store.own_floor(FLOOR) && floor < own.serials.1)
+                .then(|| FloorPass { floor, has_copies: true, left, end: own.lanes.position() });
         }
         let Some(pass) = &mut self.pass else { return };
         pass.has_copies &= !store.lacks_own_copies();

@@ -37,7 +37,7 @@ pub(super) struct Following {
 struct Peer {
     /// The position in its lane of books.
     books: u64,
-    phase: Phase,
+    phase: FollowPhase,
     /// For its two lanes and for comparisons, when what it has sent is paid for.
     paid_at: [Duration; 3],
     /// When a piece was last left to it.
@@ -46,7 +46,7 @@ struct Peer {
     refused: BTreeMap<Digest, Head>,
 }
 
-enum Phase {
+enum FollowPhase {
     Comparing(Box<Comparison>),
     /// All that it held has come. This is the position in its other lane.
     Following(u64),
@@ -54,7 +54,7 @@ enum Phase {
     Shunned,
 }
 
-impl Default for Phase {
+impl Default for FollowPhase {
     fn default() -> Self {
         Self::Comparing(Box::default())
     }
@@ -84,18 +84,19 @@ impl Following {
 
     /// The peers of which it now lacks nothing but their news.
     pub fn followed(&self) -> PartySet {
-        let is_followed = |peer: &Party| matches!(self.peers[*peer].phase, Phase::Following(_));
+        let is_followed =
+            |peer: &Party| matches!(self.peers[*peer].phase, FollowPhase::Following(_));
         (0..self.peers.len()).filter(is_followed).collect()
     }
 
     /// Whether a peer is being compared with.
     pub fn is_comparing(&self, peer: Party) -> bool {
-        matches!(self.peers[peer].phase, Phase::Comparing(_))
+        matches!(self.peers[peer].phase, FollowPhase::Comparing(_))
     }
 
     /// Compares with a peer afresh. While its link was down, it may have got records whose banks are gone.
     pub fn compare_again(&mut self, peer: Party) {
-        self.peers[peer].phase = Phase::default();
+        self.peers[peer].phase = FollowPhase::default();
         self.peers[peer].refused.clear();
         self.settled = None;
         let stale = self.asked.iter_mut().filter(|(request, _)| queue(**request) > 0);
@@ -136,7 +137,7 @@ impl Following {
                     cx.now().max(*paid_at) + Duration::from_secs_f64(charge as f64 * per_byte);
                 let Some(pieces) = pieces else {
                     tracing::warn!(party, "a peer's answer about records makes no sense");
-                    peer.phase = Phase::Shunned;
+                    peer.phase = FollowPhase::Shunned;
                     continue;
                 };
                 for piece in pieces {
@@ -180,10 +181,10 @@ impl Following {
                 }
             }
             match peer.phase {
-                Phase::Following(_) if peer.has_more_for(store) => cx.again(),
-                Phase::Following(_) => _ = self.compared.insert(party),
-                Phase::Comparing(_) if has_link => self.settled = None,
-                Phase::Comparing(_) | Phase::Shunned => {}
+                FollowPhase::Following(_) if peer.has_more_for(store) => cx.again(),
+                FollowPhase::Following(_) => _ = self.compared.insert(party),
+                FollowPhase::Comparing(_) if has_link => self.settled = None,
+                FollowPhase::Comparing(_) | FollowPhase::Shunned => {}
             }
         }
         self.retry_refused(store);
@@ -213,18 +214,19 @@ impl Peer {
                 self.books = next;
                 return Some(pieces);
             }
-            (Request::News(..), Phase::Following(_)) => {
+            (Request::News(..), FollowPhase::Following(_)) => {
                 let News { pieces, next, has_others } = codec::decode(bytes)?;
-                self.phase = if has_others { Phase::default() } else { Phase::Following(next) };
+                self.phase =
+                    if has_others { FollowPhase::default() } else { FollowPhase::Following(next) };
                 return Some(pieces);
             }
-            (Request::Summary(_), Phase::Comparing(it)) => {
+            (Request::Summary(_), FollowPhase::Comparing(it)) => {
                 it.hear_summary(cx, party, codec::decode(bytes)?);
             }
-            (Request::Listing(from, last), Phase::Comparing(it)) => {
+            (Request::Listing(from, last), FollowPhase::Comparing(it)) => {
                 it.hear_listing((from, last), codec::decode(bytes)?);
             }
-            (Request::Pieces(first, last), Phase::Comparing(it)) => {
+            (Request::Pieces(first, last), FollowPhase::Comparing(it)) => {
                 let Batch { mut pieces, next } = codec::decode(bytes)?;
                 let mut asked = it.hear_batch((first, last), next);
                 pieces.retain(|piece| asked.remove(&piece.head.spot()));
@@ -244,21 +246,21 @@ impl Peer {
         claims: &mut Claims,
     ) -> Vec<Request> {
         let mut requests = Vec::new();
-        if let Phase::Comparing(comparison) = &mut self.phase {
+        if let FollowPhase::Comparing(comparison) = &mut self.phase {
             requests = comparison.requests(cx, store, claims);
             if let Some(position) = comparison.end() {
-                self.phase = Phase::Following(position);
+                self.phase = FollowPhase::Following(position);
             }
         }
         match self.phase {
-            Phase::Comparing(_) => {}
-            Phase::Following(position) => {
+            FollowPhase::Comparing(_) => {}
+            FollowPhase::Following(position) => {
                 let bank = Name::of_bank(&cx.identity.roster.cards()[party].name);
                 let is_cramped = self.refused.contains_key(&bank);
                 let lane = if is_cramped { Lane::Cramped } else { Lane::Rest };
                 requests.push(Request::News(lane, position));
             }
-            Phase::Shunned => return Vec::new(),
+            FollowPhase::Shunned => return Vec::new(),
         }
         requests.push(Request::News(Lane::Books, self.books));
         requests

@@ -49,7 +49,7 @@ const PER_TURN: usize = 16;
 /// The length of half a stamp.
 const HALF: usize = 16;
 
-pub(super) struct Own {
+pub(super) struct RecordMaker {
     pub sealer: Option<Arc<dyn Sealer>>,
     /// Whether some record is sealed to another key, once that was asked since the last review.
     has_other_keys: OnceCell<bool>,
@@ -90,7 +90,7 @@ pub(super) struct Own {
     unsigned: BTreeMap<Posted, (BookAcceptance, Signatures)>,
 }
 
-impl Own {
+impl RecordMaker {
     pub fn load(disk: &mut dyn Disk, lanes: Lanes) -> Self {
         let (offered, unsigned) = Default::default();
         Self {

@@ -6,7 +6,7 @@
 
 use super::{
     content::{Content, Documents, SealedResult},
-    own::Own,
+    own::RecordMaker,
     piece::{Bucket, Head, Kind},
     store::Store,
     usage::FULL_PERCENT,
@@ -32,7 +32,7 @@ fn tag(is_whole: bool, rests: bool) -> Digest {
 }
 
 fn is_whole(head: &Head) -> bool {
-    [false, true].into_iter().any(|rests| Own::has_tag(head, tag(true, rests)))
+    [false, true].into_iter().any(|rests| RecordMaker::has_tag(head, tag(true, rests)))
 }
 
 fn before(place: Place) -> Option<Place> {
@@ -52,7 +52,7 @@ fn record<'a>(store: &'a Store, results: &Results, place: Place) -> Option<&'a H
 fn is_rested_on(store: &Store, results: &Results, place: Place) -> bool {
     let next =
         record(store, results, Place { sequence: place.sequence.saturating_add(1), ..place });
-    next.is_some_and(|head| Own::has_tag(head, tag(true, true)))
+    next.is_some_and(|head| RecordMaker::has_tag(head, tag(true, true)))
 }
 
 /// Whether `later` has too few of these members of `roster` to be sure that one of them can serve its results.
@@ -62,7 +62,7 @@ fn are_few(roster: &Roster, holders: PartySet, later: &Roster) -> bool {
     left.count() <= 2 * roster.committee().t().max(later.committee().t())
 }
 
-impl Own {
+impl RecordMaker {
     /// Whether a result's holders are few, or would be under the approved roster.
     pub(super) fn is_scarce(&self, cx: &Cx, roster: &Roster, verdict: &Verdict) -> bool {
         let (committee, inputs) = (roster.committee(), &verdict.inputs);

@@ -35,7 +35,7 @@ pub type Held = (Version, u32);
 pub(crate) type CopyIndex = BTreeMap<Digest, Option<Digest>>;
 
 #[derive(Default)]
-struct Shelf {
+struct MemberPieces {
     pieces: BTreeMap<(Digest, u32), Held>,
     digest: OnceCell<Digest>,
 }
@@ -45,7 +45,7 @@ pub(crate) struct Store {
     bank: Digest,
     cap: u64,
     pub room: RecordsRoom,
-    shelves: BTreeMap<Bucket, Shelf>,
+    shelves: BTreeMap<Bucket, MemberPieces>,
     /// What counts towards each bank's cap.
     used: BTreeMap<Digest, Usage>,
     /// By bank, each piece's serial, record and index.

@@ -2,11 +2,11 @@
 
 use super::{
     content::{Content, Sealer, own_rows},
-    copies::Unopened,
+    copies::UnopenedCopies,
     discards,
     floor::Raising,
     follow::Following,
-    own::Own,
+    own::RecordMaker,
     parting,
     piece::{Bucket, Head, Kind, Name, Piece, Spot, Tagged},
     results::Restorer,
@@ -52,9 +52,9 @@ pub struct Records {
     /// This bank, and the key that it signs with here.
     signer: (Digest, PublicKey),
     following: Following,
-    own: Own,
+    own: RecordMaker,
     restorer: Restorer,
-    unopened: Unopened,
+    unopened: UnopenedCopies,
     raising: Raising,
     /// Whether all but t peers have been compared with.
     is_current: bool,
@@ -106,7 +106,7 @@ impl Records {
 
     /// Whether one of those was made from what this disk has.
     pub fn was_sealed_here(&self, disk: &mut dyn Disk, head: &Head) -> bool {
-        Own::was_sealed_here(disk, head)
+        RecordMaker::was_sealed_here(disk, head)
     }
 
     /// Whether the bank is known to have chosen another key, so that nothing is sealed.
@@ -152,7 +152,7 @@ impl Records {
 
     /// Whether this bank has a record of this tag, even one that is due again.
     pub fn has(&self, (bucket, kind, tag): Tagged) -> bool {
-        self.store.own(bucket, kind).is_some_and(|head| Own::has_tag(head, tag))
+        self.store.own(bucket, kind).is_some_and(|head| RecordMaker::has_tag(head, tag))
     }
 
     /// Whether a quorum has stored all of this bank's records, but those that acks wait for.
@@ -207,7 +207,8 @@ impl Records {
         let bank = Name::of_bank(&identity.roster.cards()[identity.me].name);
         // 56 random bits, so that counting on from them never overflows.
         let [a, b, c, d, e, f, g, ..] = entropy.seed("tidewater 1 records' lanes", &()).expose();
-        let (store, mut unopened) = (Store::load(disk, bank, &limits.tuning), Unopened::default());
+        let (store, mut unopened) =
+            (Store::load(disk, bank, &limits.tuning), UnopenedCopies::default());
         store.copies_from(Bucket::default()).for_each(|name| unopened.note(&store, *name));
         let mut records = Self {
             committee: identity.committee(),
@@ -217,7 +218,7 @@ impl Records {
             signer: (bank, identity.roster.cards()[identity.me].signing_key),
             raising: Raising::default(),
             following: Following::new(identity.committee().n),
-            own: Own::load(disk, Lanes::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0]))),
+            own: RecordMaker::load(disk, Lanes::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0]))),
             restorer: Restorer::default(),
             is_current: false,
             givers: PartySet::default(),

@@ -303,8 +303,10 @@ fn a_piece_that_found_no_room_is_fetched_once_a_blank_makes_some() {
 fn a_new_record_is_above_a_floor_that_has_yet_to_come_back() {
     let bench = crate::bench::Bench::among(4, crate::Limits::tiny(), Default::default());
     let mut station = crate::bench::Station::new(&bench, 0);
-    let (mut store, mut own) =
-        (load(&mut station.disk, 1 << 20), own::Own::load(&mut station.disk, serve::Lanes::new(0)));
+    let (mut store, mut own) = (
+        load(&mut station.disk, 1 << 20),
+        own::RecordMaker::load(&mut station.disk, serve::Lanes::new(0)),
+    );
     own.serials = (0, u64::MAX);
     // The lost disk's clock was ahead.
     let (floor, at) = (Name { bucket: Bucket::ORDERS, kind: piece::FLOOR, ..name(0, 0) }, 1 << 47);

@@ -68,13 +68,13 @@ pub struct Summary {
 }
 
 /// A piece's record and index, with its version and length.
-pub type Entry = ((Digest, u32), (Version, u32));
+pub type ListedPiece = ((Digest, u32), (Version, u32));
 
 /// A page of the pieces in some buckets. It leaves none out.
 #[derive(Serialize, Deserialize)]
 pub struct Listing {
     /// Each bucket, with its pieces.
-    pub buckets: Vec<(Bucket, Vec<Entry>)>,
+    pub buckets: Vec<(Bucket, Vec<ListedPiece>)>,
     /// Where the next page starts.
     pub next: Option<Spot>,
 }

@@ -3,7 +3,7 @@
 use super::{
     Results,
     chain::CERTIFICATE_BYTES,
-    signatures::{SIGNATURE_BYTES, Signed},
+    signatures::{SIGNATURE_BYTES, SignedOutcome},
     signing::Signing,
 };
 use crate::{
@@ -123,7 +123,7 @@ impl Results {
         }
         for (signer, bytes) in answers {
             // Most members send the same one twice: ahead of the log, and with their root.
-            let is_valid = |(outcome, signature, _): &Signed| {
+            let is_valid = |(outcome, signature, _): &SignedOutcome| {
                 let verdict = || self.verdict(cx.committee, session, *outcome);
                 self.signing.signed.get(&(*outcome, signer)) == Some(signature)
                     || roster.verify(signer, verdict().digest(), signature)
@@ -158,7 +158,7 @@ impl Results {
         let verdict = &self.chain.verdicts[sequence as usize];
         let request = Request::Signature(sequence);
         for (signer, bytes) in cx.gather(request, cx.committee.all(), SIGNATURE_BYTES) {
-            let signed = codec::decode::<Signed>(&bytes);
+            let signed = codec::decode::<SignedOutcome>(&bytes);
             check_signer(cx, verdict, signer, signed.map(|it| it.0).unwrap_or_default());
             self.roots.hear(session, signer, signed.and_then(|it| it.2));
         }

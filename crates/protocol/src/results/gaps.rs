@@ -24,7 +24,7 @@ use tidewater_base::{Digest, Disk};
 
 /// Why a result is sought.
 #[derive(Clone, Copy, PartialEq)]
-enum Want {
+enum Reason {
     Damaged,
     PassedOver,
 }
@@ -32,7 +32,7 @@ enum Want {
 #[derive(Default)]
 pub(super) struct Gaps {
     discarded: BTreeSet<u64>,
-    wanted: BTreeMap<u64, Want>,
+    wanted: BTreeMap<u64, Reason>,
     /// The results whose private outputs are still under their pads.
     padded: BTreeSet<u64>,
     /// The wanted ones that a peer has offered, and that this party has too little memory for.
@@ -69,7 +69,7 @@ impl Gaps {
         let passed_over = &places(PASSED_OVER.keys(disk)) - &discarded;
         Self {
             too_long: &places(TOO_LONG.keys(disk)) & &passed_over,
-            wanted: passed_over.into_iter().map(|at| (at, Want::PassedOver)).collect(),
+            wanted: passed_over.into_iter().map(|at| (at, Reason::PassedOver)).collect(),
             padded: &places(NEEDS_KEY.keys(disk)) - &discarded,
             discarded,
             ..Self::default()
@@ -78,7 +78,7 @@ impl Gaps {
 
     /// Whether this party has no more of a result than its certificate.
     pub fn lacks(&self, sequence: u64) -> bool {
-        self.is_discarded(sequence) || self.wanted.get(&sequence) == Some(&Want::PassedOver)
+        self.is_discarded(sequence) || self.wanted.get(&sequence) == Some(&Reason::PassedOver)
     }
 
     pub fn is_discarded(&self, sequence: u64) -> bool {
@@ -98,7 +98,7 @@ impl Gaps {
     }
 
     pub fn damaged(&self) -> impl Iterator<Item = u64> {
-        self.wanted.iter().filter(|(_, want)| **want == Want::Damaged).map(|(at, _)| *at)
+        self.wanted.iter().filter(|(_, want)| **want == Reason::Damaged).map(|(at, _)| *at)
     }
 
     /// Those that no peer serves.
@@ -119,7 +119,7 @@ impl Gaps {
         if self.is_discarded(sequence) || self.wanted.contains_key(&sequence) {
             return;
         }
-        self.wanted.insert(sequence, Want::Damaged);
+        self.wanted.insert(sequence, Reason::Damaged);
         self.is_hopeless = false;
         if sequence < self.pass.from {
             self.pass = Pass::default();
@@ -143,7 +143,7 @@ impl Gaps {
                 "this node has too little memory to fetch this result"
             );
         }
-        if self.wanted.insert(place.sequence, Want::PassedOver) != Some(Want::PassedOver) {
+        if self.wanted.insert(place.sequence, Reason::PassedOver) != Some(Reason::PassedOver) {
             if !is_too_long {
                 tracing::warn!(session = verdict.session, "no member serves this result for now");
             }

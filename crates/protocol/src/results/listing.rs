@@ -10,7 +10,7 @@ use tidewater_base::{Digest, Disk};
 
 /// The results that this bank's client has been shown.
 #[derive(Default)]
-pub(super) struct Listing {
+pub(super) struct ResultListing {
     pub entries: Vec<Listed>,
     /// By roster, the index of each of its results, in their order.
     indexes: BTreeMap<Digest, Vec<usize>>,
@@ -18,7 +18,7 @@ pub(super) struct Listing {
     pub is_held: bool,
 }
 
-impl Listing {
+impl ResultListing {
     pub fn new(entries: Vec<Listed>) -> Self {
         let mut indexes = BTreeMap::<_, Vec<_>>::new();
         for (index, listed) in entries.iter().enumerate() {

@@ -44,8 +44,8 @@ use crate::{
 use ahead::Ahead;
 use bytes::Bytes;
 use chain::Chain;
-use listing::Listing;
-use parts::Parts;
+use listing::ResultListing;
+use parts::ReadersParts;
 use signing::Signing;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -62,7 +62,7 @@ pub(crate) struct Results {
     /// The signed roots of the filers' seats, of every roster.
     pub roots: Roots,
     /// The readers' parts that it lacks, likewise.
-    parts: Parts,
+    parts: ReadersParts,
     /// The earlier rosters that this bank was a member of, oldest first.
     past: Vec<PastEpoch>,
     /// Their results, and any others on the disk.
@@ -71,7 +71,7 @@ pub(crate) struct Results {
     lost: BTreeSet<Digest>,
     /// Whether a copy among the records may yet give such a result.
     pub awaits_copies: bool,
-    listing: Listing,
+    listing: ResultListing,
     /// The sessions whose outcomes this party may have reported or signed before it started.
     owed: BTreeSet<SessionId>,
 }
@@ -89,12 +89,12 @@ impl Results {
             epoch: PastEpoch { roster, me, secrets: Some(secrets), last: None, unpad: None },
             signing: Signing::default(),
             ahead: Ahead::load(disk),
-            parts: Parts::default(),
+            parts: ReadersParts::default(),
             past: Vec::new(),
             earlier,
             lost: BTreeSet::new(),
             awaits_copies: true,
-            listing: Listing::new(archive::listing(disk)),
+            listing: ResultListing::new(archive::listing(disk)),
             owed: BTreeSet::new(),
         }
     }

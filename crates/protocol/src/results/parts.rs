@@ -24,21 +24,21 @@ use tidewater_evidence::{Annexed, NamedPart};
 const SEARCHES: usize = 2;
 
 #[derive(Default)]
-pub(super) struct Parts {
+pub(super) struct ReadersParts {
     /// The listed places that have been looked for on the disk.
     seen: BTreeSet<Place>,
-    missing: BTreeMap<Place, Missing>,
+    missing: BTreeMap<Place, MissingParts>,
 }
 
 #[derive(Default)]
-struct Missing {
+struct MissingParts {
     signatures: Signatures,
     statement: Option<Attested<Annexed>>,
     /// For the statement, and then for each part in turn.
     search: Search,
 }
 
-impl Parts {
+impl ReadersParts {
     /// Has it look again at what the disk has of a result, or of all.
     pub fn recheck(&mut self, place: Option<Place>) {
         self.seen.retain(|seen| place.is_some_and(|place| place != *seen));
@@ -78,9 +78,9 @@ impl Parts {
         &self,
         ledger: &Ledger,
         (roster, me): (&Roster, Party),
-        shelf: Shelf,
+        shelf: ResultsAt,
     ) -> bool {
-        let is_owed = |(place, missing): (&Place, &Missing)| {
+        let is_owed = |(place, missing): (&Place, &MissingParts)| {
             let counts_on_it = |it: &Session| (it.annex.holders | it.done).contains(me);
             !missing.search.has_failed
                 && shelf(*place).is_some_and(|(_, chain)| has_result(chain, *place))
@@ -89,7 +89,7 @@ impl Parts {
         self.seen.len() != ledger.annexes.len() || self.missing.iter().any(is_owed)
     }
 
-    pub fn advance(&mut self, cx: &mut Cx, shelf: Shelf) {
+    pub fn advance(&mut self, cx: &mut Cx, shelf: ResultsAt) {
         if self.seen.len() != cx.ledger.annexes.len() {
             for &place in cx.ledger.annexes.difference(&self.seen) {
                 let parts = archive::annex(cx.disk, place).map(|annex| annex.statement.parts);
@@ -139,7 +139,7 @@ impl Parts {
 }
 
 /// Gives the roster of a place and this party's results of that, if it was a member.
-pub(super) type Shelf<'a, 'r> = &'a dyn Fn(Place) -> Option<(&'r Roster, &'r Chain)>;
+pub(super) type ResultsAt<'a, 'r> = &'a dyn Fn(Place) -> Option<(&'r Roster, &'r Chain)>;
 
 pub(super) fn has_result(chain: &Chain, place: Place) -> bool {
     place.sequence < chain.count() && !chain.gaps.lacks(place.sequence)
@@ -159,7 +159,7 @@ fn annexed(session: &Session, verdict: Digest) -> Option<Annexed> {
     Some(Annexed { verdict, parts: session.annex.fixed.clone()?.parts })
 }
 
-impl Missing {
+impl MissingParts {
     /// Saves the parts, and then the statement that names them.
     fn seek(
         &mut self,

@@ -188,7 +188,7 @@ fn a_fetched_annex_has_an_honest_signer_this_verdict_and_the_parts_that_it_names
     let part = |bytes: &[u8]| (Request::Part(place, named.digest), bytes.to_vec());
     let answers = [signed(1, 1..3), signed(2, 1..4), signed(1, 1..4), part(b"fake"), part(b"true")];
 
-    let (mut station, mut parts) = (Station::new(&bench, 0), super::Parts::default());
+    let (mut station, mut parts) = (Station::new(&bench, 0), super::ReadersParts::default());
     let (shelf, mut told) = (|_| Some((roster, &chain)), Vec::new());
     for (request, answer) in answers {
         assert!(parts.is_fetching(&bench.ledger, (roster, 0), &shelf));

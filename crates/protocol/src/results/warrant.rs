@@ -32,7 +32,7 @@ pub type Warrant = Attested<Testimony>;
 
 /// The search for a warrant of one session.
 #[derive(Default)]
-pub(super) struct Inquiry {
+pub(super) struct WarrantSearch {
     /// The valid testimonies, by their outcome.
     testimonies: BTreeMap<Digest, BTreeMap<Party, Signature>>,
     /// Who says that it has an outcome. In the end that includes every honest party that has one.
@@ -42,7 +42,7 @@ pub(super) struct Inquiry {
     patience: Timer,
 }
 
-impl Inquiry {
+impl WarrantSearch {
     /// Makes a warrant from testimonies, or takes a peer's. Liars may have testified to that peer alone.
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, place: u64) {
         let (roster, all) = (&cx.identity.roster, cx.committee.all());

@@ -16,7 +16,7 @@ pub(super) const GROUP_LIMIT: &str = "group_limit";
 const NO_CATALOGUE: &str = "its tables are no catalogue and register";
 
 #[derive(Clone, Copy, PartialEq)]
-struct Row<'a> {
+struct CatalogueRow<'a> {
     cell: &'a str,
     group: &'a str,
     limit: i128,
@@ -64,12 +64,12 @@ impl<'a> Catalogue<'a> {
         Some(Self { cells, groups, group_of, limits, group_limits, filers })
     }
 
-    fn row(&self, at: usize) -> Row<'a> {
+    fn row(&self, at: usize) -> CatalogueRow<'a> {
         let group = &self.groups[self.group_of[at] as usize];
-        Row { cell: &self.cells[at], group, limit: self.limits[at] }
+        CatalogueRow { cell: &self.cells[at], group, limit: self.limits[at] }
     }
 
-    fn rows(&self) -> impl Iterator<Item = Row<'a>> {
+    fn rows(&self) -> impl Iterator<Item = CatalogueRow<'a>> {
         (0..self.cells.len()).map(|at| self.row(at))
     }
 
@@ -89,7 +89,10 @@ impl<'a> Catalogue<'a> {
     }
 
     /// Each of its rows, with the other's for the same cell.
-    fn beside(&self, other: &Self) -> impl Iterator<Item = (Row<'a>, Option<Row<'a>>)> {
+    fn beside(
+        &self,
+        other: &Self,
+    ) -> impl Iterator<Item = (CatalogueRow<'a>, Option<CatalogueRow<'a>>)> {
         self.rows().zip(self.places_in(other).map(|at| Some(other.row(at?))))
     }
 
@@ -123,7 +126,7 @@ impl<'a> Catalogue<'a> {
 }
 
 /// The sum of the limits in each group.
-fn sums<'a>(rows: impl Iterator<Item = Row<'a>>) -> HashMap<&'a str, i128> {
+fn sums<'a>(rows: impl Iterator<Item = CatalogueRow<'a>>) -> HashMap<&'a str, i128> {
     let mut sums = HashMap::<_, i128>::new();
     for row in rows {
         let sum = sums.entry(row.group).or_default();

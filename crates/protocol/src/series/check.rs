@@ -10,9 +10,9 @@ use tidewater_program::{Footprint, Job};
 const YEAR_DAYS: i32 = 365;
 
 /// What was found of a candidate, or why it needs a review or cannot run.
-pub(super) type Checked = Result<Finding, String>;
+pub(super) type Checked = Result<CandidateFinding, String>;
 
-pub(super) struct Finding {
+pub(super) struct CandidateFinding {
     pub granted: BTreeSet<Day>,
     /// What a night on its publication needs. A review may come without that publication.
     pub needs: Option<Footprint>,
@@ -63,7 +63,7 @@ impl Candidate {
             )?,
         };
         let by = terms.publishing.as_ref().ok_or("it has no publisher")?;
-        Ok(Finding { granted: self.grant(&terms.prefix, by)?, needs })
+        Ok(CandidateFinding { granted: self.grant(&terms.prefix, by)?, needs })
     }
 
     /// The holidays that stand on the publisher's word.

@@ -53,7 +53,7 @@ fn fixed_len(declared: &Declarations, axis: &str) -> Option<usize> {
 }
 
 /// A table that differs.
-pub(super) struct Change<'a> {
+pub(super) struct ChangedTable<'a> {
     pub name: &'a str,
     /// In how many entries.
     pub count: usize,
@@ -125,19 +125,19 @@ fn origin(mut at: usize, axes: &[Axis]) -> Option<usize> {
 }
 
 /// Each table that differs. Entries are compared by their labels, and the new tables may be a liar's.
-pub(super) fn changes<'a>(jobs: [&'a Job; 2], declared: &Declarations) -> Vec<Change<'a>> {
+pub(super) fn changes<'a>(jobs: [&'a Job; 2], declared: &Declarations) -> Vec<ChangedTable<'a>> {
     /// `same` counts the entries of one table that both have alike.
     fn of<'a, T>(
         tables: [&'a BTreeMap<String, Vec<T>>; 2],
         same: impl Fn(&str, [&[T]; 2]) -> usize,
-    ) -> impl Iterator<Item = Change<'a>> {
+    ) -> impl Iterator<Item = ChangedTable<'a>> {
         let names = BTreeSet::from_iter(tables.into_iter().flat_map(|it| it.keys()));
         names.into_iter().filter_map(move |name| {
             let both = tables.map(|all| all.get(name).map_or(&[][..], Vec::as_slice));
             let lens = both.map(<[T]>::len);
             let count = lens[0].max(lens[1]) - same(name, both);
             let is_in_both = tables.iter().all(|all| all.contains_key(name));
-            (count > 0 || !is_in_both).then_some(Change { name, count, lens })
+            (count > 0 || !is_in_both).then_some(ChangedTable { name, count, lens })
         })
     }
     let axis = |name: &String| Axis::of(name, jobs, declared);

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     Ledger, MAX_DOCUMENT, MAX_TABLES, MIN_DEPOSIT, Request, Resources,
-    context::{chores::Awaited, cx::Cx, pursuit::Pursuit, waits::Wait},
+    context::{chores::ChoreResult, cx::Cx, pursuit::Pursuit, waits::Wait},
     decisions::{Subject, Value},
 };
 use bytes::Bytes;
@@ -39,7 +39,7 @@ pub(crate) struct Editor {
     /// Newest first.
     held: Vec<Digest>,
     /// The last check of each prefix.
-    checks: BTreeMap<String, Check>,
+    checks: BTreeMap<String, CheckChore>,
     /// Whether it lacks listed tables, or a deposit, that a quorum has saved.
     lacks_listed: bool,
     /// Before this it starts to fetch no other listed tables, which bounds the work that a publisher causes.
@@ -52,9 +52,9 @@ pub(crate) struct Editor {
     last_awaited: Option<u64>,
 }
 
-struct Check {
+struct CheckChore {
     candidate: Candidate,
-    awaited: Awaited<Checked>,
+    awaited: ChoreResult<Checked>,
     checked: Option<Checked>,
     /// Whether more than t members have said that they cannot afford its publication.
     is_too_large: bool,
@@ -141,7 +141,7 @@ impl Editor {
     }
 
     pub fn status(&self, ledger: &Ledger) -> SeriesStatus {
-        let objection = |(prefix, check): (&String, &Check)| {
+        let objection = |(prefix, check): (&String, &CheckChore)| {
             let too_large = check.is_too_large.then(|| TOO_LARGE.to_owned());
             let cause = check.checked.as_ref()?.as_ref().err().cloned().or(too_large)?;
             let stands = ledger.series.get(prefix)?.candidate()? == check.candidate;
@@ -384,7 +384,7 @@ impl Editor {
         let awaited = cx.chore(move || own.check(documents, &limits, &members));
         self.checks.insert(
             prefix.to_owned(),
-            Check { candidate, awaited, checked: None, is_too_large: false, rests_until },
+            CheckChore { candidate, awaited, checked: None, is_too_large: false, rests_until },
         );
         None
     }

@@ -5,7 +5,7 @@ use super::{
     documents::Document,
     publishing::{ALLOWANCES, Publishing},
     released,
-    shape::{self, Change, changes, shape},
+    shape::{self, ChangedTable, changes, shape},
     state::{Publication, Signer, TermsId},
 };
 use crate::{MAX_HOLIDAYS, MAX_TABLES};
@@ -224,12 +224,14 @@ impl StandingTerms {
             return Err(format!("it changes the table {name:.64?}, which --allow does not name"));
         }
         let declared = self.declared()?;
-        for Change { name, count, lens } in
+        for ChangedTable { name, count, lens } in
             changes([&unbound(old), &unbound(new.clone())], &declared)
         {
             publishing.ration(count, &format!("changes to `{name}`, of"), lens[0])?;
         }
-        for Change { name, lens: [rows, now], .. } in changes([reviewed, published], &declared) {
+        for ChangedTable { name, lens: [rows, now], .. } in
+            changes([reviewed, published], &declared)
+        {
             let what = format!("more of `{name}` than the reviewed");
             publishing.ration(now.saturating_sub(rows), &what, rows)?;
         }

@@ -13,10 +13,10 @@ use tidewater_algebra::ring::{self, Column, ColumnView, Matrix};
 use tidewater_base::{Committee, Party, PartySet, Roster};
 
 /// The polynomials of a random dealing. Every party whose check passed has its shares on them.
-pub struct Confession(Vec<Basis>);
+pub struct Confession(Vec<SectionBasis>);
 
 /// What defines the polynomials of one section.
-struct Basis {
+struct SectionBasis {
     span: Span,
     /// The keys and deltas of the parties whose shares define it.
     holders: Vec<(Key, Bytes)>,
@@ -52,7 +52,7 @@ impl Confession {
             // The header holds the check polynomials as their values at these same parties' points,
             // so no interpolation is needed.
             let found = Column::concat(span.blinding.extent.modulus, &found);
-            (found.as_bytes() == header.sections[index].checks).then_some(Basis {
+            (found.as_bytes() == header.sections[index].checks).then_some(SectionBasis {
                 span,
                 holders,
                 weights,
@@ -78,7 +78,7 @@ impl Confession {
             let everyone = crate::points(0..committee.n);
             let weights = shape.weights_from(committee, basis, &span, &everyone);
             let holders = basis.iter().map(|party| holders[&party].clone()).collect();
-            Some(Basis { span, holders, weights })
+            Some(SectionBasis { span, holders, weights })
         };
         shape.spans(committee).into_iter().map(section).collect::<Option<_>>().map(Self)
     }

@@ -153,7 +153,7 @@ fn through(from: &[usize], rows: &[ColumnView], to: Range<usize>) -> Column {
 }
 
 /// One member's shares of a sealed pad lot.
-pub struct Shares {
+pub struct PadShares {
     sealed: Sealed,
     /// A column for each that was dealt.
     pad: Vec<Column>,
@@ -161,7 +161,7 @@ pub struct Shares {
     aids: Vec<Column>,
 }
 
-impl Shares {
+impl PadShares {
     /// From the shape, the header and this member's checked delta of every sealed dealing, in the
     /// order of their dealers.
     ///

@@ -1,6 +1,6 @@
 //! A reader's part: what the members open for it, and how it takes the pad off.
 
-use super::{Sealed, Shares, TAGS, expand, needed, secrets, stream_key, through, uncovered};
+use super::{PadShares, Sealed, TAGS, expand, needed, secrets, stream_key, through, uncovered};
 use crate::curve;
 use serde::{Deserialize, Serialize};
 use tidewater_algebra::ring::{self, Column, ColumnView, Extent};
@@ -38,7 +38,7 @@ impl Draft {
         reader: PublicKey,
         layout: Vec<u8>,
         mut outputs: Vec<Column>,
-        lots: &[&Shares],
+        lots: &[&PadShares],
     ) -> Self {
         let pads = ring::views(lots.iter().flat_map(|lot| &lot.pad));
         with_pads(&mut outputs, &pads, |output, pad| output.add(pad));

@@ -40,7 +40,7 @@ impl Night {
         dealers: PartySet,
         dealt: &[Extent],
         alter: impl Fn(Party, &mut [Column]),
-    ) -> Vec<Shares> {
+    ) -> Vec<PadShares> {
         let (committee, roster) = (self.committee(), &self.members[0].roster);
         let dealings = Vec::from_iter(dealers.iter().map(|dealer| {
             let shape = Shape::plain(Digest(seed(number)), dealer, dealt.to_vec());
@@ -54,7 +54,7 @@ impl Night {
                 let delta = dealing.deltas.get(&member.me).cloned().unwrap_or_default();
                 (shape.clone(), (dealing.header.clone(), delta))
             });
-            Shares::new(member, &Vec::from_iter(held))
+            PadShares::new(member, &Vec::from_iter(held))
         });
         shares.collect()
     }
@@ -161,12 +161,13 @@ fn is_hidden(night: &Night, dealers: usize, known: PartySet, reopened: Option<us
             false => expand(Digest(seed((sample, dealer))), &dealt),
         };
         let mut streams = Vec::from_iter((0..dealers).map(stream));
-        let Shares { mut sealed, pad, mut aids } = Shares::of_streams(sealed.clone(), &streams);
+        let PadShares { mut sealed, pad, mut aids } =
+            PadShares::of_streams(sealed.clone(), &streams);
         let of_others = Vec::from_iter((0..dealers * TAGS).filter(|at| !known.contains(at / TAGS)));
         aids.iter_mut().skip(1).step_by(2).for_each(|tags| *tags = tags.gather(&of_others));
         if let Some(convict) = reopened {
             (_, _) = (streams.remove(convict), sealed.dealers.remove(convict));
-            aids.push(Shares::of_streams(sealed, &streams).aids.remove(0));
+            aids.push(PadShares::of_streams(sealed, &streams).aids.remove(0));
         }
         [pad, aids].concat()
     })

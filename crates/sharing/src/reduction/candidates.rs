@@ -7,7 +7,7 @@
 
 use super::{
     Dropped, Layout,
-    layout::Part,
+    layout::CandidatesOfKind,
     monomials::Monomials,
     recipe::{Leaf, LeafTerm, Number},
 };
@@ -88,7 +88,7 @@ impl Candidates {
 
 /// What the candidates of one kind are made from.
 struct Inputs<'a> {
-    part: &'a Part,
+    part: &'a CandidatesOfKind,
     randoms: &'a [ColumnView<'a>],
     products: &'a [ColumnView<'a>],
 }

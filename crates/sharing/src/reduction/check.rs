@@ -23,7 +23,7 @@
 
 use super::{
     Candidates, Dropped, Layout, Shares,
-    layout::{ClaimGroup, Part, Run},
+    layout::{CandidatesOfKind, ClaimGroup, Run},
     matrices::Remainder,
     nodes::nodes,
     recipe::ProductClaim,
@@ -225,7 +225,13 @@ impl Slice<'_> {
     }
 
     /// Shares of the tests under the triple's mask, to be opened, and the rest of the triple.
-    fn test(&self, part: &Part, claim: usize, test: &Column, first: usize) -> (Column, Test) {
+    fn test(
+        &self,
+        part: &CandidatesOfKind,
+        claim: usize,
+        test: &Column,
+        first: usize,
+    ) -> (Column, Test) {
         let ProductClaim { left, right, pad, .. } = part.recipe.claims[claim];
         let random = |index: usize| part.randoms[index].of(self.randoms);
         let mut masked = test.clone();

@@ -34,7 +34,7 @@ impl Region {
 }
 
 /// The candidates of one kind.
-pub(super) struct Part {
+pub(super) struct CandidatesOfKind {
     pub item: Item,
     pub recipe: Recipe,
     /// Their numbers among the slice's candidates.
@@ -69,7 +69,7 @@ pub(super) struct Run {
 
 /// The shape that all the slices of a lot share.
 pub struct Layout {
-    pub(super) parts: Vec<Part>,
+    pub(super) parts: Vec<CandidatesOfKind>,
     pub(super) groups: Vec<ClaimGroup>,
     pub(super) rows: usize,
     /// Hides the check's polynomial from the king. There is none without a claim.
@@ -108,7 +108,7 @@ impl Layout {
         let mut randoms = Columns::new(recipes.iter().flat_map(|r| &r.randoms).map(|m| (*m, *m)));
         let mut products =
             Columns::new(recipes.iter().flat_map(|r| &r.claims).map(|c| (group(c), c.modulus)));
-        let mut parts = Vec::<Part>::new();
+        let mut parts = Vec::<CandidatesOfKind>::new();
         let mut runs = vec![Vec::new(); products.0.len()];
         for ((item, count), recipe) in candidates.iter().zip(recipes) {
             let first = parts.last().map_or(0, |part| part.numbers.end);
@@ -128,7 +128,14 @@ impl Layout {
                 place
             });
             let products = places.collect();
-            parts.push(Part { item, recipe, numbers, randoms: own, products, matrices: None });
+            parts.push(CandidatesOfKind {
+                item,
+                recipe,
+                numbers,
+                randoms: own,
+                products,
+                matrices: None,
+            });
         }
         let rows = cheapest_rows(&products.extents());
         let groups =

@@ -25,14 +25,14 @@ const MAX_COLUMNS: usize = 256;
 
 /// One row or several, of one entry.
 #[derive(Clone, Copy, Default)]
-struct Part {
+struct EntryPart {
     rows: u32,
     amount: i128,
     /// How much of that amount is from rows whose sign their side has reversed.
     negated: i128,
 }
 
-impl Part {
+impl EntryPart {
     fn add(&mut self, other: Self) {
         self.rows += other.rows;
         self.amount = self.amount.wrapping_add(other.amount);
@@ -60,39 +60,39 @@ impl Part {
 struct Row {
     offset: usize,
     position: usize,
-    part: Part,
+    part: EntryPart,
     /// What its entry held before it.
-    earlier: Part,
+    earlier: EntryPart,
 }
 
 /// A row that is marked as a sum would be.
-struct Marked {
+struct MarkedRow {
     row: Row,
     /// Whether the mark says enough where it sums one row. Two equal trades are common.
     is_telling: bool,
     /// Whether it must cover all of its entry. Round trades beside a blank often add up by chance.
     must_cover: bool,
     /// The entry's unmarked rows right above it, and right below it.
-    above: Part,
-    below: Part,
+    above: EntryPart,
+    below: EntryPart,
 }
 
 /// The rows that have one kind of mark in one column.
 #[derive(Default)]
-struct Marks {
-    marked: Vec<Marked>,
+struct MarkedRows {
+    marked: Vec<MarkedRow>,
     /// The latest entry, and its unmarked rows that came one after another.
     position: usize,
-    run: Part,
+    run: EntryPart,
     /// Whether those are right below the last marked row.
     is_below: bool,
 }
 
-impl Marks {
+impl MarkedRows {
     /// `mark` is whether the row's mark is telling, if it has one.
     fn note(&mut self, row: &Row, mark: Option<bool>, room: usize) {
         if row.position != self.position {
-            (self.position, self.run, self.is_below) = (row.position, Part::default(), false);
+            (self.position, self.run, self.is_below) = (row.position, EntryPart::default(), false);
         }
         let Some(is_telling) = mark else {
             self.run.add(row.part);
@@ -104,27 +104,27 @@ impl Marks {
         let above = std::mem::take(&mut self.run);
         self.is_below = row.part.amount != 0 && self.marked.len() < room;
         if self.is_below {
-            self.marked.push(Marked {
+            self.marked.push(MarkedRow {
                 row: *row,
                 is_telling,
                 must_cover: false,
                 above,
-                below: Part::default(),
+                below: EntryPart::default(),
             });
         }
     }
 
     /// Where the first sum is, unless the mark is that of positions, as a firm's name or a blank may be.
-    fn first_sum(&self, whole: impl Fn(usize) -> Part, is_remark: bool) -> Option<usize> {
-        let mut marked = HashMap::<_, Part>::new();
-        for Marked { row, .. } in &self.marked {
+    fn first_sum(&self, whole: impl Fn(usize) -> EntryPart, is_remark: bool) -> Option<usize> {
+        let mut marked = HashMap::<_, EntryPart>::new();
+        for MarkedRow { row, .. } in &self.marked {
             marked.entry(row.position).or_default().add(row.part);
         }
         let (mut first, mut is_telling) = (None, false);
         let (mut of_several, mut of_one, mut misses) = (0, 0, 0);
         for own in &self.marked {
             // The earlier rows may be marked too, and a blank among blanks says nothing.
-            let earlier = if own.is_telling { own.row.earlier } else { Part::default() };
+            let earlier = if own.is_telling { own.row.earlier } else { EntryPart::default() };
             let marked = marked[&own.row.position];
             let unmarked = whole(own.row.position).without(marked);
             let sums = [own.above, own.below, earlier, unmarked];
@@ -150,18 +150,18 @@ impl Marks {
 
 /// A column that is not read.
 #[derive(Default)]
-struct Column {
+struct UnreadColumn {
     place: usize,
     is_remark: bool,
     /// The rows that say `All`, or `Total` among other words.
-    named: Marks,
+    named: MarkedRows,
     /// Those that have no value.
-    bare: Marks,
+    bare: MarkedRows,
 }
 
 pub(super) struct Rollups<'a> {
     sheet: &'a Sheet<'a>,
-    columns: Vec<Column>,
+    columns: Vec<UnreadColumn>,
     /// The number and the sum of each entry's rows in this table.
     counts: Vec<u32>,
     amounts: Vec<i128>,
@@ -172,7 +172,7 @@ impl<'a> Rollups<'a> {
     pub fn new(sheet: &'a Sheet, entries: usize, is_watched: bool) -> Self {
         let column = |(place, name)| {
             let is_remark = words(name).iter().any(|word| REMARKS.contains(&&**word));
-            Column { place, is_remark, ..Column::default() }
+            UnreadColumn { place, is_remark, ..UnreadColumn::default() }
         };
         let columns = sheet.unread().filter(|_| is_watched).take(MAX_COLUMNS);
         let columns: Vec<_> = columns.map(column).collect();
@@ -185,8 +185,8 @@ impl<'a> Rollups<'a> {
     pub fn note(&mut self, rows: &Rows, position: usize, amount: Signed, entry: Unrounded) {
         let Some(room) = MAX_MARKED.checked_div(self.columns.len()) else { return };
         let (is_negated, amount) = (amount.is_negated, amount.value.fine());
-        let part = Part { rows: 1, amount, negated: if is_negated { amount } else { 0 } };
-        let earlier = Part {
+        let part = EntryPart { rows: 1, amount, negated: if is_negated { amount } else { 0 } };
+        let earlier = EntryPart {
             rows: self.counts[position],
             amount: entry.fine(),
             negated: self.negated[position],
@@ -207,13 +207,13 @@ impl<'a> Rollups<'a> {
     }
 
     pub fn check(mut self, ids: &mut Ids) -> Result<(), Error> {
-        let whole = |at: usize| Part {
+        let whole = |at: usize| EntryPart {
             rows: self.counts[at],
             amount: self.amounts[at],
             negated: self.negated[at],
         };
         let found = self.columns.iter_mut().find_map(|column| {
-            let mut sum = |marks: &mut Marks, is_bare: bool| {
+            let mut sum = |marks: &mut MarkedRows, is_bare: bool| {
                 // Ids take another pass, which most tables are spared.
                 marks.first_sum(whole, column.is_remark)?;
                 marks.marked.retain_mut(|own| {

@@ -43,7 +43,7 @@ const ID_BITS: f32 = 4.0;
 
 /// What the amounts say of one row. Each is zero, or the bits of a [`Found`].
 #[derive(Clone, Copy, Default)]
-struct Signs {
+struct RowEvidence {
     /// It sums a run of rows.
     run: f32,
     /// It sums all other rows of its cell, or the last of runs that each have their sum.
@@ -143,8 +143,8 @@ impl Unmarked {
     }
 
     /// Each row's signs, and how many cells have enough rows for a total.
-    fn signs(&self) -> (Vec<Signs>, usize) {
-        let mut signs = vec![Signs::default(); self.amounts.len()];
+    fn signs(&self) -> (Vec<RowEvidence>, usize) {
+        let mut signs = vec![RowEvidence::default(); self.amounts.len()];
         let mut by_cell: Vec<_> = self.positions.iter().copied().zip(0u32..).collect();
         by_cell.sort_unstable();
         let mut is_alone = vec![false; signs.len()];
@@ -194,7 +194,12 @@ fn may_be_total(id: Id) -> bool {
 }
 
 /// The first of a block's rows that are subtotals. `others` is the bits for how many blocks there are.
-fn subtotal_in(block: &Block, amounts: &[i128], signs: &[Signs], others: f32) -> Option<usize> {
+fn subtotal_in(
+    block: &Block,
+    amounts: &[i128],
+    signs: &[RowEvidence],
+    others: f32,
+) -> Option<usize> {
     let rows = || 0..signs.len();
     let sum_at = |at: usize| Found { at, bits: signs[at].run.max(signs[at].cell) };
     // The fewer rows have a sum's sign and size, the less likely it is that one has its very digits.

@@ -12,7 +12,7 @@ use crate::{
 const MAX_COMMAS: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Shape {
+enum LineShape {
     Blank,
     Text,
     Whole,
@@ -21,7 +21,7 @@ enum Shape {
     Padded,
 }
 
-impl Shape {
+impl LineShape {
     const NUMBERS: [Self; 3] = [Self::Whole, Self::Decimal, Self::Padded];
 
     fn of(field: &str) -> Self {
@@ -50,43 +50,45 @@ struct Shown([u64; 5]);
 
 impl Shown {
     fn add(&mut self, field: &str) {
-        self.0[Shape::of(field) as usize] |= length(field);
+        self.0[LineShape::of(field) as usize] |= length(field);
     }
 
-    fn add_any(&mut self, shape: Shape) {
+    fn add_any(&mut self, shape: LineShape) {
         self.0[shape as usize] = u64::MAX;
     }
 
-    fn has(self, shape: Shape) -> bool {
+    fn has(self, shape: LineShape) -> bool {
         self.0[shape as usize] != 0
     }
 
     /// Whether it has this field's shape at about its length, as `99.50` is to `101.25`. A spreadsheet
     /// drops the zeros of `403.00`.
     fn has_like(self, field: &str) -> bool {
-        let (own, shape) = (length(field), Shape::of(field));
-        let decimals = if shape == Shape::Whole { self.0[Shape::Decimal as usize] } else { 0 };
+        let (own, shape) = (length(field), LineShape::of(field));
+        let decimals =
+            if shape == LineShape::Whole { self.0[LineShape::Decimal as usize] } else { 0 };
         (self.0[shape as usize] | decimals) & (own >> 1 | own | own << 1) != 0
     }
 
     /// Whether its values of this field's shape are all of one length, as ids are, and far longer.
     fn has_longer_ids(self, field: &str) -> bool {
-        let lengths = self.0[Shape::of(field) as usize];
+        let lengths = self.0[LineShape::of(field) as usize];
         lengths.is_power_of_two() && lengths > length(field) << 1
     }
 
     /// Whether its whole numbers all have this one's width, as the codes `001` and `120` do.
     fn has_codes_like(self, field: &str) -> bool {
         field.bytes().all(|byte| byte.is_ascii_digit())
-            && self.0[Shape::Whole as usize] | self.0[Shape::Padded as usize] == length(field)
+            && self.0[LineShape::Whole as usize] | self.0[LineShape::Padded as usize]
+                == length(field)
     }
 
     /// Whether the column has values, and only of another kind: text for a number, or the reverse,
     /// or any for a blank.
-    fn clashes(self, shape: Shape) -> bool {
-        let has_numbers = Shape::NUMBERS.into_iter().any(|own| self.has(own));
+    fn clashes(self, shape: LineShape) -> bool {
+        let has_numbers = LineShape::NUMBERS.into_iter().any(|own| self.has(own));
         let has_kind = if shape.is_number() { has_numbers } else { self.has(shape) };
-        !has_kind && (has_numbers || self.has(Shape::Text))
+        !has_kind && (has_numbers || self.has(LineShape::Text))
     }
 }
 
@@ -97,12 +99,12 @@ fn stands(fields: &[&str], columns: &[Shown]) -> bool {
     if columns[0].has_longer_ids(fields[0]) {
         return false;
     }
-    let shapes = Vec::from_iter(fields.iter().map(|field| Shape::of(field)));
+    let shapes = Vec::from_iter(fields.iter().map(|field| LineShape::of(field)));
     let clashes =
         |pieces: usize| shapes[pieces..].iter().zip(columns).any(|(it, own)| own.clashes(*it));
     let numbers = shapes.iter().take_while(|shape| shape.is_number()).count();
-    let is_usual = |((shape, own), field): ((&Shape, &Shown), &&str)| {
-        *shape == Shape::Blank || own.has(*shape) || own.has_codes_like(field)
+    let is_usual = |((shape, own), field): ((&LineShape, &Shown), &&str)| {
+        *shape == LineShape::Blank || own.has(*shape) || own.has_codes_like(field)
     };
     shapes.iter().zip(columns).zip(fields).all(is_usual)
         || (fields[..numbers].iter().zip(columns).all(|(field, own)| own.has_like(field))
@@ -140,15 +142,15 @@ pub(crate) fn check_split(
     // A column that is read has whole numbers. Beside whole ones, it may have decimals too.
     let is_read = optional.contains(&next);
     if is_read {
-        columns[0].add_any(Shape::Whole);
+        columns[0].add_any(LineShape::Whole);
     }
     code_digits.iter().for_each(|width| columns[0].add(&"1".repeat(MAX_COMMAS.min(*width))));
     let mut rows = sheet.rows();
     while rows.next_record()? {
         if fits(&rows) && !is_doubtful(&rows) {
             (next..).zip(&mut columns).for_each(|(at, own)| own.add(rows.at(at)));
-            if is_read && Shape::of(rows.at(place)) == Shape::Whole {
-                columns[0].add_any(Shape::Decimal);
+            if is_read && LineShape::of(rows.at(place)) == LineShape::Whole {
+                columns[0].add_any(LineShape::Decimal);
             }
         }
     }

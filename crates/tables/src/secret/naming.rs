@@ -2,7 +2,7 @@
 
 use super::{
     KeyList, Salt,
-    number::{Cleaned, Flaw},
+    number::{Cleaned, KeyFlaw},
 };
 use crate::{
     Error, Field, Grid, Source, Table,
@@ -62,7 +62,7 @@ pub fn label_by_register(
     sheet.rows().each(|rows| {
         let key = match Cleaned::of_row(rows, 0, axis.kind) {
             Ok(key) => key,
-            Err(flaw @ Flaw::Respelled) => {
+            Err(flaw @ KeyFlaw::Respelled) => {
                 return Err(rows.error(format!("the {} {}", axis.name, flaw.cause())));
             }
             // No bank can have listed it.

@@ -40,7 +40,7 @@ fn with_length(hash: Sha256, text: &str) -> Sha256 {
 
 /// Why a row has no key.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Flaw {
+pub(crate) enum KeyFlaw {
     Missing,
     Collides,
     Invalid(KeyKind),
@@ -51,7 +51,7 @@ pub(crate) enum Flaw {
     Stray,
 }
 
-impl Flaw {
+impl KeyFlaw {
     /// The end of a sentence about the key.
     pub fn cause(self) -> &'static str {
         match self {
@@ -83,26 +83,26 @@ pub(crate) struct Cleaned(String);
 
 impl Cleaned {
     /// The key in a wanted column of a book's current row. A client may be called Total, but only the options can say so.
-    pub fn of_book(rows: &Rows, column: usize, kind: KeyKind) -> Result<Self, Flaw> {
+    pub fn of_book(rows: &Rows, column: usize, kind: KeyKind) -> Result<Self, KeyFlaw> {
         let reading = rows.sheet.reading();
         let may_have_totals =
             reading.subtotals != Some(Subtotals::None) || reading.footer == Some(Footer::Skip);
         let mut parts = rows.sheet.places[column].iter().flat_map(|at| rows.at(*at).split(DIVIDER));
         if may_have_totals && parts.any(is_total) {
-            return Err(Flaw::Total);
+            return Err(KeyFlaw::Total);
         }
         Self::of_row(rows, column, kind)
     }
 
     /// The key in a wanted column of the current row. Each of several columns is one part.
-    pub fn of_row(rows: &Rows, column: usize, kind: KeyKind) -> Result<Self, Flaw> {
+    pub fn of_row(rows: &Rows, column: usize, kind: KeyKind) -> Result<Self, KeyFlaw> {
         let is_cut = |&place: &usize| {
             let is_number = matches!(rows.kind_at(place), FieldKind::Number(_));
             is_number && rows.sheet.text.sheet.is_some() && rows.at(place).len() > SHEET_DIGITS
         };
         let is_padded = rows.shown(column).is_some_and(|shown| shown != rows.field(column));
         if is_padded || rows.sheet.places[column].iter().any(is_cut) {
-            return Err(Flaw::Respelled);
+            return Err(KeyFlaw::Respelled);
         }
         match &rows.sheet.places[column][..] {
             [place] => Self::of_field(rows.at(*place), kind),
@@ -110,22 +110,22 @@ impl Cleaned {
         }
     }
 
-    pub fn of_field(text: &str, kind: KeyKind) -> Result<Self, Flaw> {
+    pub fn of_field(text: &str, kind: KeyKind) -> Result<Self, KeyFlaw> {
         Self::of_parts(text.split(DIVIDER).map(str::trim), kind)
     }
 
     /// The check digits are those of the first part.
-    fn of_parts<'a>(parts: impl Iterator<Item = &'a str>, kind: KeyKind) -> Result<Self, Flaw> {
+    fn of_parts<'a>(parts: impl Iterator<Item = &'a str>, kind: KeyKind) -> Result<Self, KeyFlaw> {
         let mut key = String::new();
         for (at, part) in parts.enumerate() {
             let capitals = part.nfkc().flat_map(char::to_uppercase);
             let cleaned: String = capitals.filter(|c| c.is_alphanumeric()).collect();
             if is_missing(part) || matches!(&*cleaned, "" | "NA" | "NONE") {
-                return Err(Flaw::Missing);
+                return Err(KeyFlaw::Missing);
             } else if is_float(part) {
-                return Err(Flaw::Respelled);
+                return Err(KeyFlaw::Respelled);
             } else if at == 0 && !is_valid(cleaned.as_bytes(), kind) {
-                return Err(Flaw::Invalid(kind));
+                return Err(KeyFlaw::Invalid(kind));
             }
             key.extend((at > 0).then_some(DIVIDER));
             key += &cleaned;

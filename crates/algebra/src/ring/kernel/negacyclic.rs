@@ -19,7 +19,7 @@ const FIRST: u32 = 998_244_353;
 const SECOND: u32 = 1_004_535_809;
 
 /// One coefficient's digits or their residues, and zeros.
-type Point = [u32; DIGITS.next_power_of_two()];
+type PointDigits = [u32; DIGITS.next_power_of_two()];
 
 /// A residue, with the quotient that makes products by it cheap.
 #[derive(Clone, Copy)]
@@ -57,8 +57,8 @@ pub fn negacyclic<L: Lanes>(target: &mut ColumnViewMut, left: ColumnView, right:
 }
 
 #[inline(always)]
-fn points(polynomial: ColumnView) -> Vec<Point> {
-    let mut points = vec![Point::default(); DEGREE];
+fn points(polynomial: ColumnView) -> Vec<PointDigits> {
+    let mut points = vec![PointDigits::default(); DEGREE];
     for (digit, plane) in polynomial.planes().enumerate() {
         points.iter_mut().zip(plane).for_each(|(point, &word)| point[digit] = word.into());
     }
@@ -71,7 +71,11 @@ struct Field<const PRIME: u32>;
 impl<const PRIME: u32> Field<PRIME> {
     /// For each coefficient of the product, the sums of the digits' products that have one weight.
     #[inline(always)]
-    fn product(mut left: Vec<Point>, mut right: Vec<Point>, twiddles: &Twiddles) -> Vec<Point> {
+    fn product(
+        mut left: Vec<PointDigits>,
+        mut right: Vec<PointDigits>,
+        twiddles: &Twiddles,
+    ) -> Vec<PointDigits> {
         Self::forward(&mut left, &twiddles[0]);
         Self::forward(&mut right, &twiddles[0]);
         let scale = Self::twiddle(Self::inverse(DEGREE as u32));
@@ -91,7 +95,7 @@ impl<const PRIME: u32> Field<PRIME> {
 
     /// Cooley and Tukey's transform, to the values at the roots of X^4096 + 1.
     #[inline(always)]
-    fn forward(points: &mut [Point], twiddles: &[Twiddle]) {
+    fn forward(points: &mut [PointDigits], twiddles: &[Twiddle]) {
         for blocks in (0..DEGREE.ilog2()).map(|stage| 1 << stage) {
             for (block, &twiddle) in points.chunks_mut(DEGREE / blocks).zip(&twiddles[blocks..]) {
                 let (lows, highs) = block.split_at_mut(block.len() / 2);
@@ -107,7 +111,7 @@ impl<const PRIME: u32> Field<PRIME> {
 
     /// Gentleman and Sande's, back to 4096 times the coefficients.
     #[inline(always)]
-    fn backward(points: &mut [Point], twiddles: &[Twiddle]) {
+    fn backward(points: &mut [PointDigits], twiddles: &[Twiddle]) {
         for blocks in (0..DEGREE.ilog2()).rev().map(|stage| 1 << stage) {
             for (block, &twiddle) in points.chunks_mut(DEGREE / blocks).zip(&twiddles[blocks..]) {
                 let (lows, highs) = block.split_at_mut(block.len() / 2);

@@ -12,10 +12,10 @@ const PERIOD_S: f64 = 2.0;
 
 /// The session over time, as the honest node that is furthest sees it.
 #[derive(Default, Serialize)]
-pub(in crate::conductor) struct Timeline(Vec<Point>);
+pub(in crate::conductor) struct Timeline(Vec<TimelinePoint>);
 
 #[derive(Serialize)]
-struct Point {
+struct TimelinePoint {
     at_s: f64,
     phase: &'static str,
     filed: usize,
@@ -28,11 +28,11 @@ impl Timeline {
         let at_s = seconds(timetable.opens_at.unwrap_or_default(), now());
         let phase = tonight.phase(timetable);
         let view = tonight.view();
-        let is_news = |last: &Point| {
+        let is_news = |last: &TimelinePoint| {
             last.phase != phase || last.step != view.step || at_s - last.at_s >= PERIOD_S
         };
         if self.0.last().is_none_or(is_news) {
-            self.0.push(Point {
+            self.0.push(TimelinePoint {
                 at_s,
                 phase,
                 filed: view.filed,

@@ -7,7 +7,7 @@ use super::{
 use crate::{
     api::*,
     authorization,
-    books::{self, Earlier, OwnBooks, Reading},
+    books::{self, BookReading, Earlier, OwnBooks},
     hub::{Hub, blocking},
     layouts, results,
     server::{description::FileBytes, wire::Numbered},
@@ -129,7 +129,7 @@ pub(crate) async fn submit(
     let (own, name) = (hub.clone(), session.clone());
     let publication = blocking(move || results::known_edition(&own, &name, proposal)).await?;
     let totals = found.totals.clone();
-    let reading = Reading { terms: proposal, key, request, layout, totals, publication };
+    let reading = BookReading { terms: proposal, key, request, layout, totals, publication };
     let filed = books::submit(&hub, &session, offer, reading).await.map_err(|problem| {
         let code = if may_repeat && problem == outdated { Code::NotYet } else { problem.code };
         Problem { code, ..problem }

@@ -3,7 +3,7 @@
 use super::options::{Pairs, upload, with_header};
 use crate::{
     api::*,
-    books::{self, Earlier, ReadWith, Reading, choose_layout},
+    books::{self, BookReading, Earlier, ReadWith, choose_layout},
     hub::{Hub, parsing},
     results,
     server::bodies::measure,
@@ -44,7 +44,7 @@ pub(crate) async fn read(
     parsing(move || {
         let stated = upload(options.clone(), Bytes::new())?.reading;
         let layout = stated.layout.map(|text| Layout::parse("the layout", &text)).transpose()?;
-        let request = key.map(|key| Reading::request(key, &body));
+        let request = key.map(|key| BookReading::request(key, &body));
         let given = match is_json {
             true => parse_json(&plan, &options, body)?,
             false => Given::Files(vec![upload(options, body)?]),

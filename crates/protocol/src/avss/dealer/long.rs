@@ -6,7 +6,7 @@
 use super::{
     Dealer, LongBook,
     input::Input,
-    pieces::{Delivery, compute},
+    pieces::{PieceDelivery, compute},
     serve::{Own, dear},
 };
 use crate::{
@@ -82,10 +82,10 @@ impl Dealer {
         let has_acked = dealing.acks.contains(asker);
         let window = if has_acked { 0 } else { window(view.limits, view.committee) };
         let bytes = match book.orders.ask((index, asker), window) {
-            Delivery::Ready(bytes) => bytes,
-            Delivery::Ordered => return Serve::NotYou,
-            Delivery::Refused if !view.paid => return dear(view, piece.bytes().len()),
-            Delivery::Refused => {
+            PieceDelivery::Ready(bytes) => bytes,
+            PieceDelivery::Ordered => return Serve::NotYou,
+            PieceDelivery::Refused if !view.paid => return dear(view, piece.bytes().len()),
+            PieceDelivery::Refused => {
                 let made = compute(&book.maker, &book.lists, vec![(index, vec![asker])]);
                 let Some((_, bytes)) = made.into_iter().flatten().next() else {
                     book.orders.is_unsound = true;

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     DealingId, Halt, LotId, Purpose,
-    context::{chores::Awaited, cx::Cx},
+    context::{chores::ChoreResult, cx::Cx},
     ledger::Session,
     member::filing::Filings,
     member::room::LotRoom,
@@ -64,7 +64,7 @@ enum DraftPhase {
 struct Unfinished {
     purpose: Purpose,
     book: (Revision, Digest),
-    dealt: Awaited<Option<Dealt>>,
+    dealt: ChoreResult<Option<Dealt>>,
     since: Duration,
     /// When it is late, once enough other banks have shown how long a book takes.
     due: Option<Duration>,
@@ -88,7 +88,7 @@ struct LongBook {
     lists: BTreeMap<Party, Bytes>,
     /// The parties that have been sent a piece since the last turn.
     pulling: PartySet,
-    orders: pieces::Orders,
+    orders: pieces::PieceOrders,
 }
 
 impl LongBook {

@@ -7,7 +7,7 @@
 //! A party may have only a window of pieces on order, and may order each only once. So it can take neither
 //! the dealer's memory nor its time.
 
-use crate::context::{chores::Awaited, cx::Cx};
+use crate::context::{chores::ChoreResult, cx::Cx};
 use bytes::Bytes;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,19 +21,19 @@ use tidewater_sharing::dealing::{PieceMaker, is_listed};
 const PIECES_IN_A_CHORE: usize = 16;
 
 /// A piece's number, and the party whose Δ it is of.
-type Order = (usize, Party);
+type PieceOrder = (usize, Party);
 
 #[derive(Default)]
-pub(super) struct Orders {
+pub(super) struct PieceOrders {
     /// Every order that was ever taken.
-    taken: BTreeSet<Order>,
+    taken: BTreeSet<PieceOrder>,
     /// The numbers of each party's pieces that have not left.
     open: BTreeMap<Party, BTreeSet<usize>>,
     /// The orders that no chore has yet, by number.
     waiting: BTreeMap<usize, Vec<Party>>,
     /// The chores that are under way, oldest first.
     making: Vec<Making>,
-    ready: BTreeMap<Order, Bytes>,
+    ready: BTreeMap<PieceOrder, Bytes>,
     /// Whether a piece has come out otherwise than it is listed.
     pub is_unsound: bool,
 }
@@ -42,31 +42,31 @@ struct Making {
     since: Duration,
     count: usize,
     /// It has nothing if a piece is not in its list.
-    pieces: Awaited<Option<Vec<(Order, Bytes)>>>,
+    pieces: ChoreResult<Option<Vec<(PieceOrder, Bytes)>>>,
 }
 
 /// What an asker gets.
-pub(super) enum Delivery {
+pub(super) enum PieceDelivery {
     Ready(Bytes),
     Ordered,
     /// It has had that piece, or has too many on order.
     Refused,
 }
 
-impl Orders {
+impl PieceOrders {
     /// Hands a piece over if it is ready, and otherwise orders it if the asker has under `window` on order.
-    pub fn ask(&mut self, (index, asker): Order, window: usize) -> Delivery {
+    pub fn ask(&mut self, (index, asker): PieceOrder, window: usize) -> PieceDelivery {
         self.collect();
         let open = self.open.entry(asker).or_default();
         if let Some(piece) = self.ready.remove(&(index, asker)) {
             open.remove(&index);
-            return Delivery::Ready(piece);
+            return PieceDelivery::Ready(piece);
         }
         if open.len() < window && self.taken.insert((index, asker)) {
             open.insert(index);
             self.waiting.entry(index).or_default().push(asker);
         }
-        if open.contains(&index) { Delivery::Ordered } else { Delivery::Refused }
+        if open.contains(&index) { PieceDelivery::Ordered } else { PieceDelivery::Refused }
     }
 
     fn collect(&mut self) {
@@ -111,7 +111,7 @@ pub(super) fn compute(
     maker: &PieceMaker,
     lists: &BTreeMap<Party, Bytes>,
     numbers: Vec<(usize, Vec<Party>)>,
-) -> Option<Vec<(Order, Bytes)>> {
+) -> Option<Vec<(PieceOrder, Bytes)>> {
     let mut pieces = Vec::new();
     for (index, parties) in numbers {
         for (party, piece) in parties.iter().zip(maker.piece_of_each(&parties, index)?) {
@@ -128,9 +128,9 @@ mod tests {
 
     #[test]
     fn a_party_that_takes_no_piece_can_order_only_a_window_of_them() {
-        let mut orders = Orders::default();
+        let mut orders = PieceOrders::default();
         let asks = [(0, 1), (5, 1), (0, 1), (6, 1), (6, 2)];
-        let are_ordered = asks.map(|order| matches!(orders.ask(order, 2), Delivery::Ordered));
+        let are_ordered = asks.map(|order| matches!(orders.ask(order, 2), PieceDelivery::Ordered));
         assert_eq!(are_ordered, [true, true, true, false, true]);
         assert_eq!(orders.waiting, [(0, vec![1]), (5, vec![1]), (6, vec![2])].into());
     }

@@ -28,14 +28,14 @@ pub(super) struct LongExposure {
     /// All pieces of a Δ. Those of the secrets come first.
     pieces: Vec<Piece>,
     /// The holders that have shown their keys, and have not failed the check.
-    holders: BTreeMap<Party, Holder>,
+    holders: BTreeMap<Party, ExposedHolder>,
     /// This party's shares, as far as they are known.
     shares: Vec<Column>,
     /// The pieces of them that are not, each with the unseeded holders' pieces that have come for it.
     unknown: BTreeMap<usize, BTreeMap<Party, Bytes>>,
 }
 
-struct Holder {
+struct ExposedHolder {
     key: Key,
     download: Download,
     /// The pieces that have yet to pass by the check.
@@ -47,7 +47,7 @@ struct Holder {
     is_good: bool,
 }
 
-impl Holder {
+impl ExposedHolder {
     /// A seeded holder has no pieces to fetch.
     fn is_seeded(&self) -> bool {
         self.download.pieces().is_empty()
@@ -79,7 +79,7 @@ impl LongExposure {
             let source = (Whole::Exposed(dealing.id), party);
             if let Some(download) = Download::new(cx, (&shape, &header), (party, list), source) {
                 let unchecked = (0..self.pieces.len()).collect();
-                let holder = Holder { key, download, unchecked, sum: None, is_good: false };
+                let holder = ExposedHolder { key, download, unchecked, sum: None, is_good: false };
                 self.holders.entry(party).or_insert(holder);
             }
         }

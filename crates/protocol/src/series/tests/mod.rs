@@ -162,7 +162,7 @@ impl Rig {
         let members = Vec::from_iter((0..7).map(|at| format!("bank-{at:03}")));
         while let Some(candidate) = self.series().candidate() {
             let documents = candidate.documents().map(|digest| self.documents[&digest].clone());
-            let check::Finding { granted, needs } =
+            let check::CandidateFinding { granted, needs } =
                 candidate.check(documents, &self.bench.limits, &members)?;
             let (candidate, takes_publication) = (candidate.digest(), needs.is_some());
             assert_eq!(
