@@ -29,12 +29,13 @@ pub enum Precedence {
 pub struct BadRevision;
 
 impl Revision {
-    /// That of a book, order or token from before senders gave numbers, and of the token that `init` makes.
-    /// No sender can name it, and every sender's revision replaces it.
+    /// The revision of a book, order or token from before senders gave numbers, and of the token that `init` makes. No
+    /// sender can name it, and every sender's revision replaces it.
     pub const IMPORTED: Revision = Revision(0);
-    /// That of an approval which a standing order gave. The bank's own approval, under any revision, replaces it.
+    /// The revision of an approval which a standing order gave. The bank's own approval, under any revision, replaces
+    /// it.
     pub const BY_ORDER: Revision = Revision(0);
-    /// That of a series' tables which banks gave with their orders. Any publication replaces them.
+    /// The revision of a series' tables which banks gave with their orders. Any publication replaces them.
     pub const UNPUBLISHED: Revision = Revision(0);
     /// The revision of a request that names none.
     pub const FIRST: Revision = Revision(1);

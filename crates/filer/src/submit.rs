@@ -36,8 +36,8 @@ const POLL: Duration = Duration::from_secs(1);
 const POLLS_IN_A_WAIT: u32 = 30;
 /// A carrier that has the packet gets this long to answer.
 const HEAD_START: Duration = Duration::from_secs(5);
-/// It gets this long at most, whatever a [`Lookout`] hears. The next is then sent the packet, unless the book is complete
-/// or that one is as slow.
+/// The most time that a carrier gets, whatever a [`Lookout`] hears. The next is then sent the packet, unless the book
+/// is complete or that one is as slow.
 const PATIENCE: Duration = Duration::from_secs(15);
 /// How long a repeat waits for listeners that are busy. One may be about to prove a cancellation.
 const BUSY: Duration = Duration::from_secs(15);

@@ -122,7 +122,7 @@ impl Calendar {
         named.map_or(week[night % week.len()], |(_, job)| job)
     }
 
-    /// Only a cold session has screens, and only a warm one takes bundles.
+    /// Whether a night is cold. Only a cold session has screens, and only a warm one takes bundles.
     pub fn is_cold(&self, night: usize) -> bool {
         let job = self.job(night);
         job == Job::Register || night % 2 == 1 && job != Job::Products

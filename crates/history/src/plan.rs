@@ -128,7 +128,7 @@ impl Job {
         }
     }
 
-    /// Its text, if it is not.
+    /// Its program's text, unless it is the clearing job.
     pub fn source(self) -> Option<&'static str> {
         match self {
             Self::Clearing(_) | Self::Register => None,
@@ -148,7 +148,7 @@ impl Job {
 pub(crate) const PRODUCTS: &str = include_str!("products.tw");
 /// A program that matches secret keys.
 pub(crate) const KEYS: &str = include_str!("keys.tw");
-/// Their table of which each bank gets only its own rows.
+/// Those programs' table of which each bank gets only its own rows.
 pub(crate) const PRIVATE_TABLE: &str = "own";
 /// The program of every query.
 pub(crate) const QUERY: &str = include_str!("query.tw");

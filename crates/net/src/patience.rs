@@ -26,7 +26,7 @@ impl Patience {
         Self(dials.max(1).ilog2() as u8)
     }
 
-    /// That of a connection in a tunnel, where TCP may take seconds to resend a segment.
+    /// The patience of a connection in a tunnel, where TCP may take seconds to resend a segment.
     pub const TUNNELLED: Self = Self(1);
 
     /// Whether to give up a connection of this age, which has been silent for so long.

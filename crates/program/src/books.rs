@@ -12,8 +12,8 @@ use tidewater_base::Committee;
 const BYTES_FOR_EACH_PIECE: u64 = 64;
 /// The repairs that may be open at once, besides the t that faulty members can keep so.
 const SPARE_REPAIRS: usize = 2;
-/// So much of the disk for short books' repairs is left to the slack that a node needs anyway, for its log and its
-/// archive. Among few members it would more than double what a small night is charged.
+/// The part of the disk for short books' repairs that is left to the slack that a node needs anyway, for its log and
+/// its archive. Among few members it would more than double what a small night is charged.
 const UNRESERVED_FOR_REPAIRS: u64 = 64 << 20;
 /// The whole Δ that are in memory at once while books are dealt: the dealer's secrets, their sum over all
 /// members, and one that is joined and checked.

@@ -21,13 +21,13 @@ pub struct LotSizes {
 }
 
 impl LotSizes {
-    /// Those of every real consortium.
+    /// The sizes of every real consortium.
     pub const USUAL: Self = Self {
         in_the_making: Footprint::MOST_IN_LOTS,
         resident: Footprint::MOST_RESIDENT,
         keeps_dealings: true,
     };
-    /// Those of the lab's lean nodes.
+    /// The sizes of the lab's lean nodes.
     pub const LEAN: Self =
         Self { in_the_making: 128 << 20, resident: 128 << 20, keeps_dealings: false };
 }

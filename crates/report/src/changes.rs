@@ -295,7 +295,7 @@ struct Members<'a> {
 }
 
 impl Members<'_> {
-    /// That of the names of a group's cells. It does not depend on the order of the catalogue's rows.
+    /// The digest of the names of a group's cells. It does not depend on the order of the catalogue's rows.
     fn digest(&self, group: usize) -> Digest {
         let rest = &self.cells[self.cells.partition_point(|it| (it.0 as usize) < group)..];
         let own = rest.iter().take_while(|it| it.0 as usize == group);

@@ -6,8 +6,8 @@ use serde::{
 };
 use std::fmt;
 
-/// It is encoded as a list of names with their amounts, sorted by name. A book may have millions, and every
-/// request for a report reads it, so the names share one string.
+/// Amounts by name, encoded as a list that is sorted by name. A book may have millions, and every request for a report
+/// reads it, so the names share one string.
 #[derive(Default)]
 pub(crate) struct Named {
     text: String,

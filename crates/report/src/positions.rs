@@ -52,7 +52,7 @@ impl Positions {
         }
     }
 
-    /// Those of some groups of their night with a cell in which there may be a position. Such a group may net to zero.
+    /// The groups, among some of a night's, with a cell in which there may be a position. Such a group may net to zero.
     pub fn groups_held<'a, 'b>(
         &self,
         night: &Night<'a>,

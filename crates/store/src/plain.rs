@@ -39,7 +39,7 @@ impl Plain {
         Ok(Self { packs: Packs::open(folder, live)?, index, lock: Some(lock) })
     }
 
-    /// Those on a private copy of the index.
+    /// Opens the values for reading, on a private copy of the index.
     pub fn read_only(folder: &Path) -> Result<Self> {
         Ok(Self { index: Index::open_copy(folder)?, packs: Packs::untouched(folder), lock: None })
     }

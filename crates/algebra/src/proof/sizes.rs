@@ -38,13 +38,13 @@ pub struct Sizes {
 }
 
 impl Sizes {
-    /// Those with the shortest slip among `n` parties, for these arrays and shared columns.
+    /// The sizes with the shortest slip among `n` parties, for these arrays and shared columns.
     pub fn new(n: usize, arrays: &Committed, shared: &[Extent]) -> Self {
         Self::all(n, arrays, shared).into_iter().min_by_key(Self::slip_len).expect(SOME_CODE)
     }
 
-    /// Those of an encrypted book, whose one shared column is its key. The columns are most of its
-    /// filer's upload, so a byte of that counts as a fourteenth of one in a slip.
+    /// The sizes of an encrypted book, whose one shared column is its key. The columns are most of its filer's upload,
+    /// so a byte of that counts as a fourteenth of one in a slip.
     pub fn encrypted(n: usize, arrays: &Committed) -> Self {
         let cost = |sizes: &Self| 14 * sizes.slip_len() + sizes.packet_len(n);
         Self::all(n, arrays, &[KEY]).into_iter().min_by_key(cost).expect(SOME_CODE)

@@ -16,7 +16,7 @@ use tidewater_lab::{
 const ENCRYPTING: (usize, usize) = (16, 5000);
 /// A book travels in pieces if its shares take over 4 MiB. A summary counts its proof with them.
 const LONG_MB: f64 = 4.6;
-/// Those of a register with this many groups do.
+/// The number of a register's groups from which its books travel in pieces.
 const LONG_GROUPS: usize = 80_000;
 
 /// How often a kind of event was seen, and the fewest that pass.

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use tidewater_lab::driver::{Line, code};
 use tidewater_node::api::Phase;
 
-/// That of the order.
+/// The standing order's program.
 pub(super) const PROGRAM: &str = "input x: integer in 0 .. 9\noutput total: integer = sum(x)\n";
 const DAY_S: u64 = 86_400;
 

@@ -35,7 +35,7 @@ struct AuditCheck {
     faults: Vec<String>,
 }
 
-/// It follows from the name, so that a later recorder has it too.
+/// A token's secret. It follows from the name, so that a later recorder has it too.
 fn secret(name: &str) -> String {
     format!("{name:->40}")
 }

@@ -255,7 +255,7 @@ impl Rig {
         self.meter.usage()
     }
 
-    /// Only their processor time, which is quicker to learn.
+    /// The processor time of its processes, which is quicker to learn than their whole usage.
     pub(crate) fn cpu_s(&mut self) -> f64 {
         self.process.iter().for_each(|process| self.meter.sample_process(process.id()));
         self.meter.usage().cpu_s

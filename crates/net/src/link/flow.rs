@@ -19,7 +19,7 @@ const SWAMPED_FLIGHT: u32 = 32;
 /// Parity against runs of losses may take this share of the node's budget, split evenly among its links, and
 /// half of any link's rate. A peer can claim runs that it does not have, and a thin link has nothing to spare.
 const RUN_PARITY: f64 = 0.25;
-/// It may be this far ahead of that.
+/// How far parity against runs may be ahead of its share of the budget.
 const RUN_PARITY_LEAD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Flow {

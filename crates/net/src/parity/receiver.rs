@@ -19,7 +19,7 @@ const MAX_BLOCKS: usize = 128;
 const MAX_BLOCK_BYTES: usize = 8 * MAX_PARITIES * MAX_FRAME;
 /// The most loose frames that wait for sources which they have overtaken.
 const MAX_LOOSE: usize = 64;
-/// So many sources in a row are seldom lost by chance.
+/// The number of sources in a row that are seldom lost by chance.
 const GAP: u32 = 2;
 
 struct ArrivingBlock {

@@ -1,6 +1,6 @@
 //! Losses that come in runs: how a receiver counts them, and how much parity outlasts them.
 
-/// So many sources in a row are seldom lost by chance.
+/// The fewest lost sources in a row that count as a run. So many are seldom lost by chance.
 const SHORTEST_RUN: u32 = 4;
 /// A longer gap is an outage or a swamped path.
 pub(crate) const LONGEST_RUN: u8 = 48;

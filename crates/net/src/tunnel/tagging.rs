@@ -53,7 +53,7 @@ impl Tags {
         message
     }
 
-    /// That message without its tag, if the tag is right.
+    /// The node's next message without its tag, if the tag is right.
     pub fn check<'a>(&mut self, tagged: &'a [u8]) -> Option<&'a [u8]> {
         let (message, tag) = tagged.split_last_chunk::<TAG_LEN>()?;
         // A hash is compared in constant time.

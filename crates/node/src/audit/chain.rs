@@ -97,7 +97,7 @@ struct Head {
 }
 
 impl Head {
-    /// It differs from a line's digest, so no line can be made into a head.
+    /// What a head's signature covers. It differs from a line's digest, so no line can be made into a head.
     fn statement(last: Link) -> Digest {
         Digest::of("tidewater 7 audit head", &last)
     }

@@ -35,7 +35,7 @@ pub(crate) fn changes_by_others(view: &NodeView, service: &Service) -> Vec<(Chan
     all
 }
 
-/// Those that any member approves, with most votes first.
+/// The changes of roster that any member approves, with most votes first.
 fn all_changes(view: &NodeView, service: &Service) -> Vec<(Change, Vec<Party>)> {
     let mut all: Vec<(Change, Vec<Party>)> = Vec::new();
     for (party, card) in service.identity.roster.cards().iter().enumerate() {

@@ -53,7 +53,7 @@ fn unusable(cause: impl Into<Error>) -> Problem {
 }
 
 impl Waiting {
-    /// Those whose files can be read. Any other can be asked for again.
+    /// The waiting changes whose files can be read. Any other can be asked for again.
     pub fn all(folder: &Folder) -> Vec<Self> {
         let entries = fs::read_dir(folder.path().join("waiting")).into_iter().flatten().flatten();
         let paths = entries.map(|entry| entry.path());

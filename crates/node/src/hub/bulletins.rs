@@ -26,7 +26,7 @@ impl Bulletins {
         }
     }
 
-    /// Those of this roster's members.
+    /// The bulletins of this roster's members.
     pub fn of(&self, roster: &Roster) -> Vec<SignedBulletin> {
         let all = self.lock();
         roster.cards().iter().filter_map(|card| all.get(&card.name).cloned()).collect()

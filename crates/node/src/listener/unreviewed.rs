@@ -16,7 +16,7 @@ use tidewater_tables::Register;
 /// A series' standing terms, its newest tables, and the published and reviewed ones in force.
 type Sources = (Digest, Digest, Option<[Digest; 2]>);
 
-/// Those keys for each series, under what they were worked out from. Tables are long, so each is read once.
+/// The unreviewed keys of each series, under what they were worked out from. Tables are long, so each is read once.
 #[derive(Clone, Default)]
 pub(super) struct Unreviewed(BTreeMap<Sources, Arc<BTreeSet<PublicKey>>>);
 

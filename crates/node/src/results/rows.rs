@@ -151,7 +151,7 @@ impl WholeReport {
         (0..labels.len()).filter(move |at| is_wanted(*at) && !saved.contains(&*labels[*at]))
     }
 
-    /// Their lines.
+    /// Lines for the wanted groups or cells that have no saved one.
     fn quiet_lines(
         &self,
         night: &Night,

@@ -9,7 +9,7 @@ use tidewater_base::MAX_PARTIES;
 
 /// A longer count could spell an amount out.
 const COUNTS: Interval = Interval { low: 0, high: MAX_PARTIES as i128 };
-/// So could more counts and flags than these, side by side.
+/// The most counts and flags that may stand side by side, since more could spell an amount out.
 const MOST_TALLIES: usize = 3;
 const MOST_COUNTS: usize = 1;
 

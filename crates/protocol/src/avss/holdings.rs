@@ -112,7 +112,7 @@ impl Holdings {
         self.strips.has(dealing) || self.rebuilt.has(dealing)
     }
 
-    /// That strip. A damaged one fails the disk.
+    /// This party's strip of a book. A damaged one fails the disk.
     pub fn strip(&self, disk: &mut dyn Disk, dealing: DealingId, extent: Extent) -> Option<Column> {
         let shelf = if self.strips.has(dealing) { &self.strips } else { &self.rebuilt };
         shelf.read(disk, dealing, |bytes| ring::decode(&[extent], &bytes)?.pop())

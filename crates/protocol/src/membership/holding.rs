@@ -66,7 +66,8 @@ impl Ledger {
         })
     }
 
-    /// It lasts when those sessions end, or the next would open before the members are ready.
+    /// Marks the changes that name no time as put off, if only sessions that opened after they were near are in their
+    /// way. The mark stays when those sessions end, or else the next would open before the members are ready.
     pub(super) fn note_putting_off(&mut self, committee: Committee) {
         let Some(oldest) = self.sessions_awaited(committee).map(|it| it.id).next() else { return };
         for own in self.handovers.0.values_mut().filter(|own| own.change.at.is_none()) {

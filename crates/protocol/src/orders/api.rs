@@ -80,12 +80,12 @@ pub struct Remark {
 }
 
 impl Remark {
-    /// That the order waits for this.
+    /// A remark that says what the order waits for.
     pub fn note(text: String) -> Self {
         Self { note: Some(text), ..Self::default() }
     }
 
-    /// That somebody must look into this.
+    /// A remark that somebody must look into.
     pub fn error(text: String) -> Self {
         Self { error: Some(text), ..Self::default() }
     }

@@ -20,7 +20,8 @@ fn cutoff_unix_s(cutoff: Cutoff) -> Option<u64> {
     if let Cutoff::At(unix_s) = cutoff { Some(unix_s) } else { None }
 }
 
-/// Their names, oldest first. A place that no night fills has a stand-in, which is missing.
+/// The names of the nights that a session reads, oldest first. A place that no night fills has a stand-in, which is
+/// missing.
 pub(super) fn newest(view: &OrderView, reader: &Proposal, last: &Last) -> Vec<String> {
     let candidates = Candidates::new(view, reader, &last.series);
     let mut places = candidates.places().into_iter().rev();

@@ -37,7 +37,7 @@ impl OrderView<'_> {
     }
 }
 
-/// That a kept night's description is not on this disk.
+/// The setback for a kept night whose description is not on this disk.
 pub fn undescribed(night: &KeptStatus) -> Setback {
     Setback::Unavailable(format!(
         "the description of {:?} has yet to arrive; try again",

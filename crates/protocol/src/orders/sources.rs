@@ -99,7 +99,7 @@ impl<F: Fn(Digest) -> Option<Document>> SeriesDocuments<F> {
     }
 }
 
-/// That a document is not on this disk.
+/// The setback for a document that is not on this disk.
 pub(super) fn absent() -> Setback {
     Setback::Unavailable("those tables have yet to arrive; try again".into())
 }

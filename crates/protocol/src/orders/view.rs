@@ -16,7 +16,7 @@ use tidewater_base::{Identity, Revision};
 pub trait Delivered {
     /// Whether a session of this name has one.
     fn has(&self, name: &str) -> bool;
-    /// Their sessions' names, in the order of their seals.
+    /// The names of the sessions that have one, in the order of their seals.
     fn by_seal(&self) -> Vec<&String>;
 }
 

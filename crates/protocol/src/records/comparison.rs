@@ -19,7 +19,7 @@ use tidewater_base::{Digest, Party};
 const LISTINGS_AT_ONCE: usize = 4;
 /// The batches that it is asked for at once.
 const BATCHES_AT_ONCE: usize = 16;
-/// Those of all peers take about as many bytes as this many of the largest pieces, and each peer's at least two.
+/// The size of all peers' batches together, counted in the largest pieces. Each peer gets at least two of those.
 const WINDOW: usize = 32;
 /// The pieces that all peers together are asked for at once. About a second goes into checking and saving them.
 const PIECES_AT_ONCE: usize = 4096;

@@ -170,7 +170,7 @@ impl RecordMaker {
             && head.stamp.0[HALF..] != self.key().0[HALF..]
     }
 
-    /// It looks at no record while none is known to be one.
+    /// The sealed records that are for another recovery key. It looks at no record while none is known to be one.
     pub fn under_other_keys<'a>(&self, store: &'a Store) -> impl Iterator<Item = &'a Head> {
         let all = || {
             store.own_from(Bucket::default()).filter(|it| it.is_sealed() && self.has_other_key(it))

@@ -84,12 +84,12 @@ impl Records {
         heads
     }
 
-    /// Those of one bucket.
+    /// The heads of this bank's sealed records in one bucket.
     pub fn sealed_in(&self, bucket: Bucket) -> Vec<Head> {
         self.store.own_in(bucket).filter(|head| head.is_sealed()).copied().collect()
     }
 
-    /// Those that are sealed to another recovery key than the present one.
+    /// The heads of this bank's records that are sealed to another recovery key than the present one.
     pub fn sealed_to_other_keys(&self) -> Vec<Head> {
         self.own.under_other_keys(&self.store).copied().collect()
     }

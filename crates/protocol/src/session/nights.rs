@@ -79,7 +79,7 @@ impl NightPhase {
 }
 
 impl Nights {
-    /// Those that an epoch starts from: the used names, and the unopened proposals with their extensions.
+    /// The nights that an epoch starts from: the used names, and the unopened proposals with their extensions.
     pub(crate) fn after(earlier: EarlierNames, extended: BTreeMap<String, (Digest, u64)>) -> Self {
         let unused = extended.into_iter().filter(|(name, _)| earlier.usage(name).is_none());
         let phases = BTreeMap::from_iter(unused.map(|(name, (proposal, time))| {

@@ -138,7 +138,7 @@ pub struct PieceCheck {
 }
 
 impl PieceCheck {
-    /// That of a long dealing, if its header fits its shape.
+    /// The check of a long dealing, if its header fits its shape.
     pub fn new(committee: Committee, shape: Shape, header: Header) -> Option<Self> {
         let span = shape.spans(committee).swap_remove(0);
         let fits = shape.is_long() && header.fits(&shape, committee);

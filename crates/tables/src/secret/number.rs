@@ -21,7 +21,7 @@ const SHEET_DIGITS: usize = 15;
 pub struct Salt(Sha256);
 
 impl Salt {
-    /// That of a session, under the roster with this fingerprint.
+    /// The salt of a session, under the roster with this fingerprint.
     pub fn new(roster: Digest, session: &str) -> Self {
         let hash = Sha256::new().chain_update("tidewater 1 key").chain_update(roster.0);
         Self(with_length(hash, session))

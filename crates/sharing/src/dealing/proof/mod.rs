@@ -35,7 +35,7 @@ pub(super) fn with_tests<T>(
     run(&tests_of(header, shape, committee, statement))
 }
 
-/// Those of the whole statement.
+/// The tests of the whole statement.
 fn tests_of<'a>(
     header: &Header,
     shape: &'a Shape,
