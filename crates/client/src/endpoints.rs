@@ -306,12 +306,7 @@ impl Client {
         self.get(&result(name, ""))
     }
 
-    /// All tables of a result, as JSON.
-    pub fn tables_json(&self, name: &str) -> Result<Vec<u8>> {
-        self.labelled_json(name, None)
-    }
-
-    /// The same, with the secret keys of any book.
+    /// All tables of a result as JSON, with the secret keys of any book.
     pub fn labelled_json(&self, name: &str, book: Option<&Book>) -> Result<Vec<u8>> {
         self.fetch_for(book, &result(name, "/tables"), JSON)
     }

@@ -86,12 +86,6 @@ impl OrderTag {
         self
     }
 
-    /// The same tag, made to begin as another does, so that both are seen to be of one line.
-    pub fn in_line_of(mut self, first: Self) -> Self {
-        self.0[..3].copy_from_slice(&first.0[..3]);
-        self
-    }
-
     /// Whether the [`OrderTag::word`] with this tag ends an order.
     pub fn is_end(self) -> bool {
         self.0[0] & 1 == 1
