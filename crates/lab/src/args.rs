@@ -169,9 +169,13 @@ pub(crate) struct RunArgs {
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
     /// Do not wait for the stock: make it a bounded window ahead of evaluation
+    // `SessionRequest::cold` has the figures, and `journal/cold-sessions.md` the decision.
     #[arg(long)]
     pub cold: bool,
     /// Let the nodes take as little memory and disk as they can, so that more fit one machine. Their stock comes more slowly
+    // Among ten banks it cut a node's memory from 864 to 435 MB, and its disk from 508 to 270. It is off because the
+    // stock took 53 s for 36, and because real nodes never run so. Turn it on only if a run does not fit the machine.
+    // See `journal/lean-nodes.md`.
     #[arg(long)]
     pub lean: bool,
     /// Give each night a timed cut-off, a few seconds after all have filed. A named scenario's faults then strike in the last night
