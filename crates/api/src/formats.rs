@@ -60,11 +60,6 @@ impl RosterFile {
         }
     }
 
-    /// Whether it is the upgrade of its predecessor.
-    pub fn is_upgrade(&self) -> bool {
-        self.step().is_some()
-    }
-
     /// Validates the format, the names and the keys.
     pub fn roster(&self) -> Result<Roster, String> {
         let roster = Roster::new(&self.name, self.predecessor, self.members.clone());

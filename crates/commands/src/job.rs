@@ -176,12 +176,8 @@ impl JobArgs {
         Ok(JobFiles { args: self, main, tables: format.open_all(&self.tables)?, register, readers })
     }
 
-    /// Reads the job's files, and compiles it for these banks.
-    pub fn plan(&self, banks: &[String], format: &Format) -> Result<Plan> {
-        self.plan_for(&mut [], banks, format)
-    }
-
-    /// The same beside a book, whose files give up each `--column` that only the job's tables have.
+    /// Reads the job's files, and compiles it for these banks. The files of any book give up each `--column` that only
+    /// the job's tables have.
     pub fn plan_for(&self, book: &mut [Source], banks: &[String], format: &Format) -> Result<Plan> {
         let mut job = self.load(format)?;
         let (tables, public) = match self.catalogue {

@@ -73,25 +73,6 @@ pub struct LoggedWords {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OrderTag(#[serde(with = "codec::hex_array")] [u8; 8]);
 
-impl OrderTag {
-    /// The tag of whatever sets it apart.
-    pub fn of(order: &impl Serialize) -> Self {
-        let digest = Digest::of("tidewater 1 order tag", order);
-        Self(std::array::from_fn(|at| digest.0[at]))
-    }
-
-    /// The same tag, for a word that sets an order or one that ends it.
-    pub fn word(mut self, is_end: bool) -> Self {
-        self.0[0] = self.0[0] & !1 | u8::from(is_end);
-        self
-    }
-
-    /// Whether the [`OrderTag::word`] with this tag ends an order.
-    pub fn is_end(self) -> bool {
-        self.0[0] & 1 == 1
-    }
-}
-
 /// By the tag of each prefix, that of a bank's newest word on it: a standing order, or its end.
 pub type OrderTags = BTreeMap<OrderTag, OrderTag>;
 

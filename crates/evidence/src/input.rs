@@ -46,12 +46,7 @@ pub struct Posting {
 }
 
 impl Posting {
-    /// The digest that receipts and certificates name.
-    pub fn digest(&self) -> Digest {
-        Self::digest_of(self.version, self.header, self.label.digest())
-    }
-
-    /// The same, for those who know only the label's digest.
+    /// The digest that receipts and certificates name, given that of the label.
     pub fn digest_of(version: u32, header: Digest, label: Digest) -> Digest {
         Digest::of("tidewater 1 posted input", &(version, header, label))
     }

@@ -94,11 +94,6 @@ impl ExtColumn {
         Self(Column::concat(self.modulus(), parts))
     }
 
-    /// The remainders modulo a lower power.
-    pub fn cut(&self, modulus: Modulus) -> Self {
-        Self(self.0.cut(modulus).to_column())
-    }
-
     /// The same digits at a higher precision. Shares that are widened are no shares any more.
     pub fn widen(&self, modulus: Modulus) -> Self {
         Self(self.0.widen(modulus))
@@ -107,11 +102,6 @@ impl ExtColumn {
     /// `self[i] += other[i]`.
     pub fn add(&mut self, other: &Self) {
         self.0.add(&other.0);
-    }
-
-    /// `self[i] -= other[i]`.
-    pub fn sub(&mut self, other: &Self) {
-        self.0.sub(&other.0);
     }
 
     /// `self[i] *= other[i]`.

@@ -33,11 +33,6 @@ impl Ext {
         &self.0[..self.modulus().degree()]
     }
 
-    /// Whether it is 0.
-    pub fn is_zero(self) -> bool {
-        self.0.iter().all(|coefficient| coefficient.is_zero())
-    }
-
     /// Its remainder modulo a lower power.
     pub fn cut(self, modulus: Modulus) -> Self {
         Self::from_fn(modulus, |index| self.0[index])

@@ -42,11 +42,6 @@ impl World {
         }
     }
 
-    /// The form of a night with filers, once one of them has it.
-    pub fn form(&self, night: usize) -> Option<&Form> {
-        self.registers[night].form.as_ref()
-    }
-
     /// The receipt of the highest count that a filer has.
     pub fn filer_receipt(&self, night: usize, seat: usize) -> Option<&FilerReceipt> {
         self.registers[night].commands[seat].receipt.as_ref()
