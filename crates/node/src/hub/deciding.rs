@@ -40,10 +40,7 @@ impl Hub {
             return service.check_membership().and(Err(Refusal::CatchingUp.into()));
         }
         match service.command(command).await? {
-            Reply::Posted(subject, decision) => {
-                authorization::note("it is saved, and the ledger has not answered");
-                self.outcome(subject, decision, deadline).await
-            }
+            Reply::Posted(subject, decision) => self.outcome(subject, decision, deadline).await,
             _ => Ok(()),
         }
     }

@@ -113,6 +113,7 @@ impl Service {
         self.command_with(command, Box::new(|_, _, _| ())).await
     }
 
+    /// The same, with work that is saved in the same commit.
     pub async fn command_with(&self, command: Command, rider: Rider) -> Result<Reply, Problem> {
         self.check_membership()?;
         // Fetching a document changes nothing, and is needed to show a change to a second person.
@@ -128,8 +129,12 @@ impl Service {
             authorization::note("it is saved until the node has caught up");
         }
         let reply = answer.map_err(|_| Problem::interrupted())??;
-        if is_change {
-            authorization::note(authorization::EFFECTIVE);
+        match reply {
+            Reply::Posted(..) => {
+                authorization::note("it is saved, and the ledger has not answered")
+            }
+            _ if is_change => authorization::note(authorization::EFFECTIVE),
+            _ => {}
         }
         Ok(reply)
     }
