@@ -124,12 +124,7 @@ impl Siege {
 
     /// The most memory that each of the two has had.
     fn peaks_mib(&self) -> [u64; 2] {
-        [0, 1].map(|bank| {
-            let status = fs::read_to_string(format!("/proc/{}/status", self.desk.nodes[bank].id()));
-            let status = status.unwrap();
-            let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-            peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
-        })
+        [0, 1].map(|bank| self.desk.peak_mib(bank))
     }
 
     /// Has both banks file a book with this figure.

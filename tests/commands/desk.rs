@@ -64,16 +64,12 @@ impl Desk {
         fs::File::options().create(true).append(true).open(self.logs.path().join(bank)).unwrap()
     }
 
-    /// A library for `LD_PRELOAD`, compiled from this C source.
-    pub fn library(&self, name: &str, source: &str) -> PathBuf {
-        let (file, library) = (format!("{name}.c"), format!("{name}.so"));
-        if !self.path(&library).exists() {
-            self.write(&file, source);
-            let mut compiler = Command::new("cc");
-            compiler.args(["-shared", "-fPIC", &file, "-o", &library, "-ldl"]);
-            assert!(compiler.current_dir(&self.root).status().unwrap().success());
-        }
-        self.path(&library)
+    /// The most memory that one of the nodes has had.
+    #[cfg(target_os = "linux")]
+    pub fn peak_mib(&self, node: usize) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.nodes[node].id())).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -3,7 +3,7 @@
 use crate::desk::{BANKS, Desk};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit, setrlimit};
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, Read, Write},
     net::TcpStream,
     os::unix::net::UnixStream,
@@ -28,13 +28,6 @@ fn consortium(log: impl Into<Stdio>) -> Desk {
     desk
 }
 
-/// The most memory that the first node has had.
-fn peak_mib(desk: &Desk) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{}/status", desk.nodes[0].id())).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
-}
-
 /// The first node finishes the night, and then stops when asked.
 fn carries_on(mut desk: Desk) {
     desk.each("submit night book.csv --timeout 60");
@@ -43,7 +36,7 @@ fn carries_on(mut desk: Desk) {
         desk.json("-C a result night --wait --timeout 60")["cells"]["rows"][0]["net"],
         "6.00"
     );
-    assert!(peak_mib(&desk) < 2048, "{}", peak_mib(&desk));
+    assert!(desk.peak_mib(0) < 2048, "{}", desk.peak_mib(0));
     kill_process(Pid::from_child(&desk.nodes[0]), Signal::TERM).unwrap();
     let asked = Instant::now();
     while desk.nodes[0].try_wait().unwrap().is_none() {
@@ -75,7 +68,7 @@ fn readers_of_a_result_share_its_memory() {
     desk.ok("-C a report wide --wait --timeout 60");
     let address = desk.read("a/endpoint");
     let token = desk.read("a/token");
-    let before = peak_mib(&desk);
+    let before = desk.peak_mib(0);
     for part in ["tables", "columns", "tables/cells", "evidence"] {
         let ask = |_| {
             let mut stream = TcpStream::connect(address.trim()).unwrap();
@@ -91,7 +84,7 @@ fn readers_of_a_result_share_its_memory() {
         }
     }
     // A copy for each reader would take 400 MiB.
-    assert!(peak_mib(&desk) < before + 150, "from {before} to {}", peak_mib(&desk));
+    assert!(desk.peak_mib(0) < before + 150, "from {before} to {}", desk.peak_mib(0));
     carries_on(desk);
 }
 

@@ -2,11 +2,8 @@
 
 mod chain;
 #[cfg(target_os = "linux")]
-mod clocks;
-#[cfg(target_os = "linux")]
 mod crowds;
 mod desk;
-mod drift;
 mod filers;
 #[cfg(target_os = "linux")]
 mod hardships;
