@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from consortium import PATIENCE, Node, each, soon, start
 from releases import shim
+from steps import DAY, HOUR
 
 
 class Clock:
@@ -36,3 +37,12 @@ class Clock:
             return all(node.json("status")["now_unix_ms"] >= 1000 * unix for node in nodes)
 
         assert soon(is_believed, PATIENCE, 1)
+
+
+def before_noon(
+    monkeypatch: pytest.MonkeyPatch, folder: Path, days: int = 1
+) -> tuple[Clock, float]:
+    """A clock at 11:00 UTC, that many days from today, and the noon of that day."""
+    clock, noon = Clock(monkeypatch, folder), (time.time() // DAY + days + 0.5) * DAY
+    clock.move(noon - HOUR)
+    return clock, noon

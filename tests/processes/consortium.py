@@ -13,6 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
+from codes import UNAVAILABLE
+
 T = TypeVar("T")
 Done = subprocess.CompletedProcess[str]
 
@@ -21,8 +23,6 @@ CATALOGUE = "cell,group,limit\nacme/fx,acme,1000.00\nzen/fx,zen,250.00\n"
 RECORDED = Path(__file__).parent.parent / "golden" / "folders"
 LAYOUT = Path(__file__).parent / "layout.txt"
 """For books from 10.00 to 999.00, in dollars."""
-UNAVAILABLE = 3
-"""The exit status that means "try again"."""
 PATIENCE = 180
 """Seconds for a step that is not in question."""
 

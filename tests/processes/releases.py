@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+import pytest
 from consortium import BANKS, PATIENCE, Consortium, Done, Node, each, soon, start, utc
 
 LAST_RELEASE, LAST_OUTSIDER = "tidewater-0.5.0", "tidewater-outsider-0.5.0"
@@ -155,6 +156,13 @@ def shim(folder: Path) -> Path:
     library, source = folder / "shim.so", Path(__file__).with_name("shim.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
     return library
+
+
+def fail_reads(monkeypatch: pytest.MonkeyPatch, folder: Path) -> Path:
+    """Gives a path. While it exists, nodes that start from now on cannot read their archives."""
+    monkeypatch.setenv("LD_PRELOAD", str(shim(folder)))
+    monkeypatch.setenv("UNREADABLE", str(folder / "fault"))
+    return folder / "fault"
 
 
 def verify_chain(consortium: Consortium, node: Node, nights: Sequence[str]) -> None:

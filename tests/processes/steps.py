@@ -11,7 +11,6 @@ from typing import Any
 
 from consortium import PATIENCE, Consortium, Node, each, order, soon, switch, utc
 
-INVALID, REFUSED, TIMEOUT = 2, 4, 5
 HOUR, DAY = 3600, 86_400
 
 

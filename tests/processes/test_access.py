@@ -11,12 +11,11 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
+from codes import TIMEOUT
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, switch
 from expected import expect
 
 from tidewater import Client, RefusedError
-
-TIMEOUT = 5
 
 
 def test_a_token_that_may_only_file_cannot_test_guesses_at_a_book(consortium: Consortium) -> None:

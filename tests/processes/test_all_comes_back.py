@@ -4,9 +4,10 @@ import itertools
 import time
 from pathlib import Path
 
+from codes import REFUSED
 from consortium import BANKS, PATIENCE, Consortium, Node, each, order, soon
 from relay import relayed
-from steps import HOUR, REFUSED, program, warnings
+from steps import HOUR, program, warnings
 from test_kept import ask, await_kept
 from test_readers import admit, fetch, listen
 from test_recovery import BREACH, PRIVATE, key_of, positions, private_rows, salt_in

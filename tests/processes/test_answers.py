@@ -11,35 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 import pytest
-from clock import Clock
-from consortium import (
-    BANKS,
-    LAYOUT,
-    PATIENCE,
-    UNAVAILABLE,
-    Consortium,
-    Node,
-    each,
-    order,
-    soon,
-    start,
-    utc,
-)
+from clock import Clock, before_noon
+from codes import INVALID, REFUSED, TIMEOUT, UNAVAILABLE
+from consortium import BANKS, LAYOUT, PATIENCE, Consortium, Node, each, order, soon, start, utc
 from relay import relayed
 from releases import shim
-from steps import (
-    DAY,
-    HOUR,
-    INVALID,
-    REFUSED,
-    TIMEOUT,
-    await_leaving,
-    call,
-    everyone,
-    rows,
-    running,
-    secret_of,
-)
+from steps import DAY, HOUR, await_leaving, call, everyone, rows, running, secret_of
 from test_recovery import key_of, recover, rotate_and_erase, wipe
 
 import tidewater
@@ -53,8 +30,7 @@ def daily_job(consortium: Consortium, *more: object) -> list[object]:
 def test_the_job_of_a_book_that_counted_never_exits_4(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch, event: str
 ) -> None:
-    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
-    clock.move(noon - HOUR)
+    clock, noon = before_noon(monkeypatch, consortium.root)
     alder, *others = nodes = consortium.found()
     everyone(nodes, *order("night", noon, 120), *consortium.clearing)
     consortium.file(night := utc("night-%F", noon), others)
@@ -399,8 +375,7 @@ def test_a_leavers_revoke_ends_no_later_token(consortium: Consortium) -> None:
 def test_a_wrong_clock_gives_a_job_no_other_days_night(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch, days: int
 ) -> None:
-    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 2.5) * DAY
-    clock.move(noon - HOUR)
+    _, noon = before_noon(monkeypatch, consortium.root, days=2)
     alder, *_ = nodes = consortium.found()
     everyone(nodes, *order("night", noon, 120), *consortium.clearing)
     everyone(nodes, "watch", night := utc("night-%F", noon), "--until", "open")
@@ -479,8 +454,7 @@ def test_a_job_waits_for_the_terms_that_a_lost_disk_had_approved(consortium: Con
 def test_a_leaver_that_lacks_its_last_result_denies_no_night(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
-    clock.move(noon - HOUR)
+    clock, noon = before_noon(monkeypatch, consortium.root)
     alder, *_ = nodes = consortium.found()
     everyone(nodes, *order("night", noon, 120), *consortium.clearing)
     consortium.file(night := utc("night-%F", noon), nodes)

@@ -4,10 +4,11 @@ import time
 
 import pytest
 from clock import Clock
+from codes import REFUSED
 from consortium import Consortium, each, order, start, utc
 from steps import everyone
 from test_carried_nights import TOTAL, kept_night, opened, reads, total
-from test_kept import REFUSED, table
+from test_kept import table
 
 EARLIER = "nightly-2020-01-01"
 LAST = ["--read-last", 1, "--of", "nightly"]

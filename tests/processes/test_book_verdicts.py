@@ -5,9 +5,10 @@ import time
 from typing import Any
 
 import pytest
+from codes import REFUSED
 from consortium import PATIENCE, Consortium, Node, order, soon, utc
 from releases import LAST_RELEASE
-from steps import HOUR, REFUSED, call, everyone, restore
+from steps import HOUR, call, everyone, restore
 from test_night import Job
 
 import tidewater

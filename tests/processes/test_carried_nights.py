@@ -5,10 +5,10 @@ from collections.abc import Sequence
 
 import pytest
 from clock import Clock
+from codes import INVALID, REFUSED
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch, utc
-from test_kept import REFUSED, await_kept, keep, table
+from test_kept import await_kept, keep, table
 
-INVALID = 2
 TOTAL = "axis cell\nkept cell_net[night, cell]: decimal(2)\n"
 TOTAL += "output total: decimal(2) = {} * sum(cell_net)\n"
 

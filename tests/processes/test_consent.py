@@ -3,8 +3,9 @@
 import time
 
 import pytest
+from codes import INVALID
 from consortium import Consortium, order
-from steps import HOUR, INVALID, call, secret_of
+from steps import HOUR, call, secret_of
 
 from tidewater import CatalogueWarning, Client, InvalidError
 

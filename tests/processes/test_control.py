@@ -9,12 +9,11 @@ from pathlib import Path
 
 import pytest
 from clock import Clock
+from codes import REFUSED, UNAVAILABLE, UNSOUND
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
 from releases import NEXT, Package, stage, wait
 
 import tidewater
-
-PENDING, REFUSED, UNSOUND = 3, 4, 6
 
 
 def impose(node: Node, policy: str) -> None:
@@ -34,7 +33,7 @@ def token(node: Node, name: str, person: str, expires: str = "30d") -> list[obje
 def ask(node: Node, *arguments: object) -> str:
     """Runs a command that needs a second person, and gives its digest."""
     done = node.run("--json", *arguments)
-    assert done.returncode == PENDING, done
+    assert done.returncode == UNAVAILABLE, done
     digest: str = json.loads(done.stdout)["pending"]
     assert json.loads(done.stderr)["pending"] == digest
     return digest

@@ -5,9 +5,10 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
 import pytest
+from codes import REFUSED
 from consortium import PATIENCE, Consortium, Node, soon, start
 from releases import shim
-from steps import REFUSED, running, warnings
+from steps import running, warnings
 from test_discards import is_discarded
 from test_recovery import positions
 from test_restores import discard_all

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
+from codes import REFUSED, TIMEOUT
 from consortium import (
     CATALOGUE,
     LAYOUT,
@@ -23,8 +24,6 @@ from consortium import (
 )
 
 from tidewater import Client, TakenError
-
-REFUSED, TIMED_OUT = 4, 5
 
 
 def during_a_pause(node: Node, *commands: list[object]) -> None:
@@ -147,7 +146,7 @@ def test_a_cancel_acts_at_once_and_succeeds_only_once_no_restore_undoes_it(
     with subprocess.Popen(alder.command("cancel", "night")) as job:
         try:
             assert not soon(lambda: job.poll() is not None, 5), "it ended without a quorum"
-            assert alder.run("cancel", "unopened", "--timeout", 1).returncode == TIMED_OUT
+            assert alder.run("cancel", "unopened", "--timeout", 1).returncode == TIMEOUT
             book = consortium.book("1.00")
             assert alder.run("submit", "unopened", book, "--timeout", 5).returncode == REFUSED
             start(away)
@@ -163,7 +162,7 @@ def test_an_order_without_a_quorum_times_out_and_lands_later(consortium: Consort
     alder, _, *away = consortium.found()
     set_order = [*order("nightly", time.time() + 7200), *consortium.clearing]
     each(Node.kill, away)
-    assert alder.run(*set_order, "--timeout", 2).returncode == TIMED_OUT
+    assert alder.run(*set_order, "--timeout", 2).returncode == TIMEOUT
     assert alder.json("schedule", "show")["pending"]
     start(away)
     assert soon(lambda: not alder.json("schedule", "show").get("pending"), PATIENCE)
@@ -190,7 +189,7 @@ def test_a_backups_early_ending_ends_no_later_revision(consortium: Consortium) -
     alder.ok(*set_order, "--revision", 5)
     each(Node.kill, [alder, *away])
     alder.start()
-    assert alder.answer("schedule", "clear", "nightly", "--timeout", 3).returncode == TIMED_OUT
+    assert alder.answer("schedule", "clear", "nightly", "--timeout", 3).returncode == TIMEOUT
     alder.back_up()
     start([alder, *away])
     assert alder.json("schedule", "list") == []
@@ -257,7 +256,7 @@ def test_a_withdrawn_vote_to_abandon_stays_so(consortium: Consortium) -> None:
     alder, birch, *others = seal_a_night_that_is_held(consortium)
     each(Node.kill, others)
     for command in (["abandon", "night"], ["abandon", "night", "--withdraw"]):
-        assert alder.run(*command, "--timeout", 1).returncode == TIMED_OUT
+        assert alder.run(*command, "--timeout", 1).returncode == TIMEOUT
     start(others)
     alder.ok("abandon", "night", "--withdraw")
     assert is_taken(alder, "abandon", "night")

@@ -4,8 +4,9 @@ import json
 import shutil
 from contextlib import suppress
 
+from codes import REFUSED
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, soon
-from steps import REFUSED, await_leaving, restore, warnings
+from steps import await_leaving, restore, warnings
 from test_readers import admit, fetch, listen
 from test_recovery import BREACH, key_of, positions, proves, wipe
 from test_restores import discard_all

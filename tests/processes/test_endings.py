@@ -10,13 +10,12 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Thread
 
 import pytest
+from codes import INVALID, REFUSED, TIMEOUT
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, switch
 from releases import NEXT, Package, approve, stage
-from steps import INVALID, call, paused
+from steps import call, paused
 
 from tidewater import Client, RefusedError
-
-REFUSED, TIMED_OUT = 4, 5
 
 
 def runs_again_in_vain(nodes: list[Node], *job: object) -> None:
@@ -97,7 +96,7 @@ def test_a_backups_waiting_token_undoes_no_later_revocation(consortium: Consorti
     alder.ok("token", "new", "token")
     each(Node.kill, others)
     waiting = alder.run("token", "new", "token", "--revision", 2, "--timeout", 3)
-    assert waiting.returncode == TIMED_OUT, waiting
+    assert waiting.returncode == TIMEOUT, waiting
     alder.kill()
     backup = shutil.move(alder.folder / "data", consortium.root / "backup")
     token = shutil.copy(alder.folder / "token", consortium.root / "token")
@@ -122,7 +121,7 @@ def test_a_node_that_is_catching_up_guesses_no_order_to_clear(consortium: Consor
     alder.lose_disk()
     alder.start()
     alder.ok("status")
-    assert alder.run("schedule", "clear", "--timeout", 2).returncode == TIMED_OUT
+    assert alder.run("schedule", "clear", "--timeout", 2).returncode == TIMEOUT
     start(others)
     alder.ready()
     assert alder.json("schedule", "show", "first")["revision"] == 1
@@ -185,7 +184,7 @@ def test_a_numbered_revocation_acts_at_once_between_rosters(consortium: Consorti
         each(Node.kill, [cedar, dogwood])
     assert soon(lambda: alder.json("status")["roster"] != old, PATIENCE)
     done = alder.run("token", "revoke", "weak", "--revision", 1, "--timeout", 5)
-    assert done.returncode == TIMED_OUT, done
+    assert done.returncode == TIMEOUT, done
     assert soon(lambda: call(alder, token, "GET", "/v1/results")[0] == 401, PATIENCE)
 
 
@@ -222,7 +221,7 @@ def test_a_backups_waiting_token_undoes_no_repeated_revocation(consortium: Conso
     alder.ok("token", "revoke", "feed")
     each(Node.kill, others)
     again = ["token", "new", "feed", "--allow", "read", "--revision", 2, "--out", token]
-    assert alder.run(*again, "--timeout", 5).returncode == TIMED_OUT
+    assert alder.run(*again, "--timeout", 5).returncode == TIMEOUT
     alder.kill()
     shutil.copytree(alder.folder, backup, ignore=shutil.ignore_patterns("*.sock"))
     alder.lose_disk()

@@ -8,12 +8,12 @@ from pathlib import Path
 
 import pytest
 from clock import Clock
+from codes import INVALID, REFUSED, TIMEOUT
 from consortium import LAYOUT, PATIENCE, Consortium, Node, each, soon
-from steps import INVALID, REFUSED, TIMEOUT, everyone
+from steps import HOUR, everyone
 
 import tidewater
 
-HOUR = 3600
 # It is still the first of January in New York.
 EVENING = datetime(2030, 1, 2, 1, tzinfo=UTC).timestamp()
 FIRST, SECOND = "night-2030-01-01", "night-2030-01-02"

@@ -2,9 +2,8 @@
 
 import shutil
 
+from codes import REFUSED
 from consortium import Consortium
-
-REFUSED = 4
 
 
 def test_a_filers_correction_that_runs_again_undoes_no_later_one(consortium: Consortium) -> None:

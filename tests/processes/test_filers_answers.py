@@ -5,30 +5,10 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from consortium import (
-    LAYOUT,
-    PATIENCE,
-    UNAVAILABLE,
-    Consortium,
-    Node,
-    each,
-    order,
-    soon,
-    utc,
-)
+from codes import REFUSED, TIMEOUT, UNAVAILABLE
+from consortium import LAYOUT, PATIENCE, Consortium, Node, each, order, soon, utc
 from relay import relayed
-from steps import (
-    HOUR,
-    REFUSED,
-    TIMEOUT,
-    await_leaving,
-    everyone,
-    paused,
-    program,
-    restore,
-    rows,
-    running,
-)
+from steps import HOUR, await_leaving, everyone, paused, program, restore, rows, running
 from test_readers import admit, fetch, listen
 
 import tidewater

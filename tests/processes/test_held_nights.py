@@ -5,8 +5,9 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
+from codes import REFUSED, TIMEOUT
 from consortium import PATIENCE, Consortium, Node, each, soon, start, utc
-from steps import HOUR, REFUSED, TIMEOUT, everyone, program, restore
+from steps import HOUR, everyone, program, restore
 
 
 def choose(consortium: Consortium, nodes: Sequence[Node], roster: Sequence[object]) -> None:

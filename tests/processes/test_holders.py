@@ -5,9 +5,10 @@ import time
 from pathlib import Path
 
 import pytest
+from codes import REFUSED, TIMEOUT
 from consortium import PATIENCE, Consortium, Node, each, soon, start
 from expected import expect
-from steps import REFUSED, TIMEOUT, await_caught_up, await_leaving, change, everyone, propose, rows
+from steps import await_caught_up, await_leaving, change, everyone, propose, rows
 from test_readers import admit, fetch, listen, nets
 from test_recovery import key_of, recover, rotate_and_erase, wipe
 from test_restores import discard_all

@@ -6,12 +6,12 @@ import subprocess
 import uuid
 
 import pytest
+from codes import INVALID, REFUSED
 from consortium import PATIENCE, Consortium, soon, start
 from test_recovery import key_of
 
 import tidewater
 
-INVALID, REFUSED = 2, 4
 NOBODY = 65534
 
 

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
+from codes import REFUSED, UNSOUND
 from consortium import (
     LAYOUT,
     PATIENCE,
@@ -30,7 +31,6 @@ from test_readers import admit, fetch, listen
 
 import tidewater
 
-REFUSED, UNSOUND = 4, 6
 SHOCK = "scenario,group,shock\ncrash,acme,0.1000\nrally,acme,-0.0500\n"
 FIGURES = """axis cell
 axis group

@@ -8,12 +8,11 @@ import json
 
 import pytest
 from clock import Clock
+from codes import UNSOUND
 from consortium import PATIENCE, Consortium, each, soon, start, utc
 from releases import LAST_RELEASE, OWN, PACKAGED, Package, built, release_of, stage, wait
 from test_kept import await_kept, keep
 from test_last_release import ask
-
-UNSOUND = 6
 
 
 @pytest.mark.usefixtures("own_network")

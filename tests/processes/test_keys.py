@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from clock import Clock
+from codes import INVALID
 from consortium import PATIENCE, Consortium, each, order, utc
 from steps import restore
 from test_readers import admit, listen
@@ -16,7 +17,6 @@ from test_recovery import key_of
 
 from tidewater import Client, InvalidError, RefusedError, mix
 
-INVALID = 2
 ROOT = Path(__file__).parents[2]
 PROGRAMS = ROOT / "crates" / "program" / "programs"
 MATCHING = """reader supervisor

@@ -1,9 +1,10 @@
 """What only one disk has, as the other members have discarded it."""
 
 import pytest
+from codes import REFUSED
 from consortium import PATIENCE, Consortium, Node, soon, start
-from releases import shim
-from steps import REFUSED, warnings
+from releases import fail_reads
+from steps import warnings
 from test_recovery import key_of, positions, wipe
 from test_restores import discard_all
 
@@ -27,8 +28,8 @@ def test_reads_that_fail_for_a_while_erase_nothing(
     before = positions(alder, "monday")
     assert ("acme", "acme/fx", "300.00") in before
     alder.kill()
-    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
-    monkeypatch.setenv("UNREADABLE", str(fault := consortium.write("fault", "")))
+    fault = fail_reads(monkeypatch, consortium.root)
+    fault.touch()
     start([alder])
     assert soon(lambda: "no member serves this result" in alder.log.read_text(), PATIENCE)
     alder.kill()
@@ -61,8 +62,7 @@ def test_a_book_stays_while_its_opening_cannot_be_read(
 ) -> None:
     alder, birch, *_ = nodes = consortium.found()
     alder.kill()
-    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
-    monkeypatch.setenv("UNREADABLE", str(fault := consortium.root / "fault"))
+    fault = fail_reads(monkeypatch, consortium.root)
     start([alder])
     consortium.open("monday", nodes)
     consortium.file("monday", [alder])
@@ -86,8 +86,7 @@ def test_a_read_error_discards_no_night_that_a_backup_gave_back(
     alder.back_up()
     discard_all(alder, "monday")
     alder.lose_disk()
-    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
-    monkeypatch.setenv("UNREADABLE", str(fault := consortium.root / "fault"))
+    fault = fail_reads(monkeypatch, consortium.root)
     start([alder])
     alder.ok(*(proof := ["receipt", "monday", "--proof", consortium.root / "proof.json"]))
     fault.touch()
@@ -107,8 +106,7 @@ def test_a_book_can_be_repeated_after_a_read_error(
 ) -> None:
     alder, *_ = nodes = consortium.found()
     alder.kill()
-    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
-    monkeypatch.setenv("UNREADABLE", str(fault := consortium.root / "fault"))
+    fault = fail_reads(monkeypatch, consortium.root)
     start([alder])
     consortium.open("monday", nodes)
     consortium.file("monday", [alder])
@@ -124,8 +122,7 @@ def test_a_new_note_replaces_none_that_could_not_be_read(
 ) -> None:
     alder, *others = nodes = consortium.found()
     alder.kill()
-    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
-    monkeypatch.setenv("UNREADABLE", str(fault := consortium.root / "fault"))
+    fault = fail_reads(monkeypatch, consortium.root)
     start([alder])
     consortium.open("monday", nodes)
     book = consortium.write("own.csv", "cell,amount\nacme/fx,321.00\nodd,7.00\n")

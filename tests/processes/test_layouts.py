@@ -13,10 +13,11 @@ from pathlib import Path
 from threading import Event, Thread
 
 import pytest
-from clock import Clock
+from clock import before_noon
+from codes import INVALID, REFUSED, TIMEOUT, UNAVAILABLE
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
 from releases import OWN, Package, switch_to
-from steps import DAY, HOUR, call, everyone, secret_of, warnings
+from steps import HOUR, call, everyone, secret_of, warnings
 from test_night import Job, both
 from test_recovery import recover, wipe
 from test_staging_readiness import found_on_the_last_release
@@ -24,7 +25,6 @@ from test_staging_readiness import found_on_the_last_release
 import tidewater
 
 USUAL = "currency = USD\ngross = 100..9999\n"
-INVALID, NOT_YET, REFUSED, TIMEOUT = 2, 3, 4, 5
 
 
 class Series:
@@ -49,7 +49,7 @@ class Series:
         """Alder files no book while its disk lacks the layout that the ledger names."""
         book = self.consortium.write("waiting.csv", text)
         filed = self.alder.run("submit", self.night, book, "--no-wait")
-        assert filed.returncode == NOT_YET and "need a layout" in filed.stderr, filed
+        assert filed.returncode == UNAVAILABLE and "need a layout" in filed.stderr, filed
         note = self.alder.answer("receipt", self.night).stderr
         assert note.endswith(f"no accepted book for {self.night}\n"), note
 
@@ -240,8 +240,7 @@ def test_a_filers_named_range_holds_until_its_book_has_counted(consortium: Conso
 def test_a_counted_books_job_runs_again_after_its_order_is_cleared(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
-    clock.move(noon - HOUR)
+    clock, noon = before_noon(monkeypatch, consortium.root)
     alder, *_ = nodes = consortium.found()
     book = consortium.write("desks.csv", "cell,amount,desk\nacme/fx,300.00,paris\n")
     layout = consortium.write("desks.txt", "currency = USD\ngross = 100..999\nignore = desk\n")
@@ -280,12 +279,9 @@ def test_a_cleared_orders_night_needs_a_layout_after_a_lost_disk(
     series.takes(book("300.00"), "300.00", "--layout", consortium.root / "usual.txt")
 
 
-def test_a_new_layout_reads_a_correction_and_no_repeat(
-    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
-    clock.move(noon - HOUR)
-    alder, *_ = nodes = consortium.found()
+def file_for_paris(consortium: Consortium, noon: float) -> tuple[str, Path, list[object]]:
+    """All file under a layout for one desk. Gives the night, the book and the other's order."""
+    nodes = consortium.nodes
     book = consortium.write(
         "desks.csv", "cell,amount,desk\nacme/fx,300.00,paris\nacme/fx,500.00,rome\n"
     )
@@ -295,6 +291,15 @@ def test_a_new_layout_reads_a_correction_and_no_repeat(
     )
     everyone(nodes, *first, *consortium.clearing)
     consortium.file(night := utc("night-%F", noon), nodes, book)
+    return night, book, second
+
+
+def test_a_new_layout_reads_a_correction_and_no_repeat(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, noon = before_noon(monkeypatch, consortium.root)
+    alder, *_ = consortium.found()
+    night, book, second = file_for_paris(consortium, noon)
     alder.ok(*second, *consortium.clearing, "--revision", 2)
     assert "net 300.00" in alder.ok("submit", night, book)
     clock.move(noon + 60)
@@ -329,18 +334,9 @@ def test_a_book_that_came_to_nothing_is_filed_again_with_the_present_layout(
 def test_a_repeat_after_a_lost_disk_waits_for_the_layout_that_read_it(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch, is_replaced: bool
 ) -> None:
-    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
-    clock.move(noon - HOUR)
-    alder, *_ = nodes = consortium.found()
-    book = consortium.write(
-        "desks.csv", "cell,amount,desk\nacme/fx,300.00,paris\nacme/fx,500.00,rome\n"
-    )
-    first, second = (
-        order("night", noon, 120, consortium.write(f"{it}.txt", f"{USUAL}where = desk={it}\n"))
-        for it in ["paris", "rome"]
-    )
-    everyone(nodes, *first, *consortium.clearing)
-    consortium.file(night := utc("night-%F", noon), nodes, book)
+    clock, noon = before_noon(monkeypatch, consortium.root)
+    alder, *_ = consortium.found()
+    night, book, second = file_for_paris(consortium, noon)
     if is_replaced:
         alder.ok(*second, *consortium.clearing, "--revision", 2)
     clock.move(noon + 60)
@@ -349,7 +345,7 @@ def test_a_repeat_after_a_lost_disk_waits_for_the_layout_that_read_it(
     alder.ok("result", night, "--wait")
     if not is_replaced:
         early = alder.run("submit", night, book, "--no-wait")
-        assert early.returncode == NOT_YET and "tidewater recover" in early.stderr, early
+        assert early.returncode == UNAVAILABLE and "tidewater recover" in early.stderr, early
     recover(alder)
     assert "net 300.00" in alder.ok("submit", night, book)
     book.write_text(book.read_text().replace("300", "400"))
@@ -362,8 +358,7 @@ def test_a_repeat_after_a_lost_disk_waits_for_the_layout_that_read_it(
 def test_a_job_that_sends_its_book_again_by_itself_keeps_its_layout(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch, is_python: bool, change: str
 ) -> None:
-    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
-    clock.move(noon - HOUR)
+    clock, noon = before_noon(monkeypatch, consortium.root)
     alder, birch, *_ = nodes = consortium.found()
     book = consortium.write("sides.csv", "cell,amount,side\nacme/fx,500.00,B\nacme/fx,200.00,S\n")
     today, tomorrow = (
@@ -404,18 +399,9 @@ def test_a_job_that_sends_its_book_again_by_itself_keeps_its_layout(
 def test_a_late_correction_does_not_take_the_layout_of_the_book_that_counted(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    clock, noon = Clock(monkeypatch, consortium.root), (time.time() // DAY + 1.5) * DAY
-    clock.move(noon - HOUR)
-    alder, *others = nodes = consortium.found()
-    book = consortium.write(
-        "desks.csv", "cell,amount,desk\nacme/fx,300.00,paris\nacme/fx,500.00,rome\n"
-    )
-    first, second = (
-        order("night", noon, 120, consortium.write(f"{it}.txt", f"{USUAL}where = desk={it}\n"))
-        for it in ["paris", "rome"]
-    )
-    everyone(nodes, *first, *consortium.clearing)
-    consortium.file(night := utc("night-%F", noon), nodes, book)
+    clock, noon = before_noon(monkeypatch, consortium.root)
+    alder, *others = consortium.found()
+    night, book, second = file_for_paris(consortium, noon)
     alder.ok(*second, *consortium.clearing, "--revision", 2)
     each(Node.kill, others)
     assert "net 500.00" in alder.ok("correct", night, book, "--no-wait")
@@ -450,6 +436,14 @@ class ReplacedLayout:
         asked = ["receipt", self.night]
         assert soon(lambda: "no receipt yet" in self.alder.run(*asked).stderr, PATIENCE)
         self.alder.ok(*self.tomorrow, "--revision", 2)
+
+    def undergo(self, fault: str) -> None:
+        """A change of `roster`, or else the loss of alder's disk."""
+        if fault == "roster":
+            self.consortium.rotate(self.birch, self.nodes)
+        else:
+            wipe(self.alder)
+            recover(self.alder)
 
     def open(self) -> None:
         everyone(self.nodes[1:], *self.today)
@@ -511,11 +505,7 @@ def test_a_job_that_is_started_again_never_gets_a_newer_layout(
     alder, submit = series.alder, ["submit", series.night, series.book]
     assert "net -300.00" in alder.ok(*submit, "--no-wait")
     series.replace()
-    if fault == "roster":
-        consortium.rotate(series.birch, series.nodes)
-    else:
-        wipe(alder)
-        recover(alder)
+    series.undergo(fault)
     series.open()
     again = alder.answer(*submit)
     assert (again.returncode, "no longer has" in again.stderr) == (INVALID, True), again
@@ -588,11 +578,7 @@ def test_a_job_that_is_started_again_with_its_key_and_its_file_keeps_its_layout(
     submit = ["--token-file", token, "submit", series.night, series.book, "--key", key]
     alder.ok(*submit, "--no-wait")
     series.replace()
-    if fault == "roster":
-        consortium.rotate(series.birch, series.nodes)
-    else:
-        wipe(alder)
-        recover(alder)
+    series.undergo(fault)
     series.open()
 
     # Another file is not that book, and another key learns nothing by guessing the file.
@@ -714,7 +700,7 @@ def test_a_daily_job_that_had_its_receipt_gets_no_newer_layout(
     # Without `recover` the node lacks the book's record, as it does if no quorum has that.
     wipe(alder)
     alder.ok(*series.tomorrow, "--revision", 2)
-    Job(*job, "--timeout", 3).ends(NOT_YET, "this book may count")
+    Job(*job, "--timeout", 3).ends(UNAVAILABLE, "this book may count")
     recover(alder)
     Job(*job, "--timeout", 3).ends(TIMEOUT)
     assert "net -300.00" in alder.ok("submit", night, series.book)

@@ -13,10 +13,10 @@ from datetime import UTC, datetime
 
 import pytest
 from clock import Clock
-from consortium import BANKS, PATIENCE, UNAVAILABLE, Consortium, Node, each, named, soon, start, utc
+from codes import REFUSED, UNAVAILABLE, UNSOUND
+from consortium import BANKS, PATIENCE, Consortium, Node, each, named, soon, start, utc
 from manual import blocks, sh
 
-REFUSED, UNSOUND = 4, 6
 BOOK = "cell,amount\nacme/fx,3000000.00\n"
 """Its gross is within that of the manual's layouts."""
 

@@ -11,13 +11,13 @@ from zipfile import ZipFile
 from zoneinfo import ZoneInfo
 
 import pytest
+from codes import REFUSED, TIMEOUT, UNAVAILABLE
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, soon, start
 from manual import blocks
 from test_recovery import recover, rotate_and_erase, wipe
 
 import tidewater
 
-NOT_YET, REFUSED, TIMEOUT = 3, 4, 5
 FILES = ".key cells.csv certificate.json contributors.csv evidence.json groups.csv receipt.json"
 FILES += " report.csv report.json"
 # The call, with the command's arguments, output and exit codes.
@@ -91,6 +91,10 @@ def set_order(consortium: Consortium, nodes: list[Node], cutoff: datetime, *opti
     return f"night-{cutoff:%F}"
 
 
+def follow_alder(consortium: Consortium, nodes: list[Node], cutoff: datetime, *job: object) -> None:
+    set_order(consortium, nodes, cutoff, *job, "--follow", "alder", *consortium.no_floor)
+
+
 def soon_in(seconds: int) -> datetime:
     return datetime.now(far_zone()) + timedelta(seconds=seconds)
 
@@ -102,7 +106,7 @@ def test_it_waits_for_tonight_and_succeeds_only_for_the_book_that_counted(
     alder, birch, cedar, dogwood = nodes = consortium.found()
     book, correction = consortium.book("300.00"), consortium.book("400.00")
     name = set_order(consortium, nodes, soon_in(90))
-    Job(client, dogwood, book, "--timeout", 0).ends(NOT_YET, "its standing order")
+    Job(client, dogwood, book, "--timeout", 0).ends(UNAVAILABLE, "its standing order")
     jobs = [Job(client, node, book) for node in (alder, birch, cedar)]
     jobs[2].awaits_the_result()
     Job(client, cedar, correction).ends(REFUSED, "taken")
@@ -232,30 +236,12 @@ def test_after_a_change_of_terms_it_files_again_and_every_form_of_the_report_war
         audit = alder.folder / "audit.log"
         assert soon(lambda: audit.read_text().count(f"{name}/submissions") >= 3, PATIENCE)
         # Nobody reviews the new cell, so Alder's approval moves to the others' tables.
-        set_order(
-            consortium,
-            [alder],
-            cutoff,
-            *own,
-            "--follow",
-            "alder",
-            *consortium.no_floor,
-            "--revision",
-            2,
-        )
-        set_order(
-            consortium,
-            followers,
-            cutoff,
-            *consortium.clearing,
-            "--follow",
-            "alder",
-            *consortium.no_floor,
-        )
+        follow_alder(consortium, [alder], cutoff, *own, "--revision", 2)
+        follow_alder(consortium, followers, cutoff, *consortium.clearing)
     with pytest.raises(tidewater.NotYetError, match="submit it again"):
         call.result()
     error = json.loads(command.result().stderr)
-    assert (command.result().returncode, error["error"]) == (NOT_YET, "not-yet")
+    assert (command.result().returncode, error["error"]) == (UNAVAILABLE, "not-yet")
     assert "submit it again" in error["message"]
 
     jobs += [Job(client, node, book, "--unknown", "set-aside") for node in followers]
@@ -313,7 +299,7 @@ def test_a_result_that_is_to_come_and_one_that_never_will_have_two_codes(
     consortium.open("monday", nodes)
     for command in ("result", "report"):
         done = alder.run("--json", command, "monday")
-        assert (done.returncode, json.loads(done.stderr)["error"]) == (NOT_YET, "not-yet")
+        assert (done.returncode, json.loads(done.stderr)["error"]) == (UNAVAILABLE, "not-yet")
     with pytest.raises(tidewater.NotYetError):
         node.summary("monday")
     each(lambda node: node.ok("cancel", "monday"), others)
@@ -352,7 +338,7 @@ def test_a_book_that_a_change_of_roster_interrupts_is_not_late(consortium: Conso
         audit = alder.folder / "audit.log"
         assert soon(lambda: audit.read_text().count("monday/submissions") >= 2, PATIENCE)
         consortium.rotate(birch, nodes)
-    assert command.result().returncode == NOT_YET, command.result()
+    assert command.result().returncode == UNAVAILABLE, command.result()
     assert isinstance(call.exception(), tidewater.NotYetError)
 
 
@@ -367,7 +353,7 @@ def test_a_book_is_not_late_for_a_night_that_opens_on_other_terms(consortium: Co
         assert soon(lambda: "monday/submissions" in audit.read_text(), PATIENCE)
         consortium.open("monday", others)
     done = waiting.result()
-    assert "missed the cut-off" not in done.stderr and done.returncode == NOT_YET, done
+    assert "missed the cut-off" not in done.stderr and done.returncode == UNAVAILABLE, done
 
 
 @both
@@ -381,28 +367,10 @@ def test_it_outlasts_a_change_of_terms_that_its_node_slept_through(
     book = consortium.book("300.00")
     jobs = [Job(client, alder, book)]
     assert soon(lambda: f"{name}/submissions" in (alder.folder / "audit.log").read_text(), PATIENCE)
-    set_order(
-        consortium,
-        [alder],
-        cutoff,
-        *own,
-        "--follow",
-        "alder",
-        *consortium.no_floor,
-        "--revision",
-        2,
-    )
+    follow_alder(consortium, [alder], cutoff, *own, "--revision", 2)
     assert alder.process
     alder.process.send_signal(signal.SIGSTOP)
-    set_order(
-        consortium,
-        followers,
-        cutoff,
-        *consortium.clearing,
-        "--follow",
-        "alder",
-        *consortium.no_floor,
-    )
+    follow_alder(consortium, followers, cutoff, *consortium.clearing)
     jobs += [Job(client, node, book) for node in followers]
     jobs[1].awaits_the_result()
     alder.process.send_signal(signal.SIGCONT)
@@ -424,7 +392,7 @@ def test_after_a_lost_disk_it_waits_for_its_order_and_keeps_the_fuller_report(
     assert "late-correction" in before[0]
 
     wipe(alder)
-    Job(client, alder, book, "--timeout", 0).ends(NOT_YET, "tidewater recover")
+    Job(client, alder, book, "--timeout", 0).ends(UNAVAILABLE, "tidewater recover")
     Job(client, alder, book, "--session", name).ends(0)
     assert ((late.out / "report.csv").read_text(), late.saved("report.json")) == before
 
@@ -450,9 +418,9 @@ def test_a_job_that_knows_its_night_outlasts_a_lost_disk(
     wipe(alder)
     for name in unapproved, approved:
         job = Job(client, alder, book, "--session", name, "--timeout", 3)
-        job.ends(NOT_YET, "tidewater recover")
+        job.ends(UNAVAILABLE, "tidewater recover")
         refused = alder.run("submit", name, book, "--no-wait")
-        assert refused.returncode == NOT_YET and "tidewater recover" in refused.stderr, refused
+        assert refused.returncode == UNAVAILABLE and "tidewater recover" in refused.stderr, refused
     job = Job(client, alder, book, "--session", approved)
     recover(alder)
     job.awaits_the_result()
@@ -527,7 +495,7 @@ def test_it_waits_while_its_order_cannot_take_the_terms_that_have_opened(
     assert soon(lambda: alder.session(name).get("approved"), PATIENCE)
     set_order(consortium, others, cutoff)
     assert soon(lambda: alder.session(name)["phase"] == "open", PATIENCE)
-    Job(client, alder, book, "--timeout", 0).ends(NOT_YET, "its standing order")
+    Job(client, alder, book, "--timeout", 0).ends(UNAVAILABLE, "its standing order")
     job = Job(client, alder, book)
     alder.ok("approve", name, "--proposed-by", "birch", "--revision", 2, "--yes")
     job.awaits_the_result()
@@ -557,7 +525,7 @@ def test_a_rerun_after_a_rotation_and_a_lost_disk_waits_for_recover(
     repeat = ["submit", "monday", consortium.book("300.00"), "--no-wait"]
     assert soon(lambda: "tidewater recover" in alder.run(*repeat).stderr, PATIENCE)
     for amount in "300.00", "101.00":
-        job(amount, "--timeout", 0).ends(NOT_YET)
+        job(amount, "--timeout", 0).ends(UNAVAILABLE)
     again = job("300.00")
     recover(alder)
     assert again.ends(0).files() == FILES

@@ -9,15 +9,15 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 import pytest
+from codes import FAILED, INVALID, REFUSED, UNAVAILABLE
 from consortium import LAYOUT, Consortium, order, start
-from steps import INVALID, REFUSED, everyone
+from steps import everyone
 
 import tidewater
 
 # No resolver knows this name, so only the proxy can reach it.
 LISTENER = "filers.alder.invalid:443"
 PASSWORD, QUOTED = "hunter/2", "hunter%2F2"
-FAILED, UNAVAILABLE = 1, 3
 
 
 def splice(one: socket.socket, other: socket.socket) -> None:

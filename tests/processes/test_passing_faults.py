@@ -4,13 +4,10 @@ import os
 import shutil
 
 import pytest
+from codes import INVALID, REFUSED
 from consortium import (
     Consortium,
     start,
-)
-from steps import (
-    INVALID,
-    REFUSED,
 )
 
 

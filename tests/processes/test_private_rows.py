@@ -1,7 +1,8 @@
 """Who gets a query's private rows."""
 
+from codes import REFUSED
 from consortium import Consortium, each, start
-from test_kept import REFUSED, await_kept, keep, table
+from test_kept import await_kept, keep, table
 
 QUERY = """axis cell
 kept cell_net[cell]: decimal(2)

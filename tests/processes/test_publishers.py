@@ -24,6 +24,7 @@ from consortium import (
 )
 from manual import blocks, sh
 from releases import Package, convert
+from steps import DAY
 from test_readers import listen
 
 import tidewater
@@ -36,7 +37,6 @@ INIT, ORDER, PUBLISH, REVIEW, MISSING = (
 )
 REVIEW += " --yes"
 STATUS = MISSING.removesuffix(" --missing")
-DAY = 86_400
 
 
 def run_night(nodes: Sequence[Node], book: Path, clock: Clock, after: float) -> Path:

@@ -14,12 +14,12 @@ from pathlib import Path
 from threading import Thread
 
 import pytest
+from codes import INVALID, REFUSED, TIMEOUT, UNAVAILABLE, UNSOUND
 from consortium import PATIENCE, Consortium, Node, each, soon, start
 from releases import LATER, NEXT, Package, approve, release_of, stage, wait
 from steps import everyone, restore
 from test_recovery import rotate_and_erase
 
-INVALID, UNAVAILABLE, REFUSED, TIMEOUT, UNSOUND = 2, 3, 4, 5, 6
 PAGE = Path(__file__).parents[2] / "docs/guides/readers.md"
 DRILL = """reader supervisor
 input x: decimal(2) in 0 .. 1000

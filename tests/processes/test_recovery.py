@@ -8,9 +8,10 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
+from codes import REFUSED
 from consortium import PATIENCE, Consortium, Node, order, soon, start, switch
 from expected import expect
-from steps import REFUSED, change
+from steps import change
 
 import tidewater
 
@@ -284,6 +285,17 @@ def test_records_are_sealed_again_to_a_new_recovery_key(consortium: Consortium) 
     assert positions(alder, "monday") == before
 
 
+def restore_old_keys(node: Node, other: Node | None) -> tuple[Path, str]:
+    """It loses its disk, and has the other's recovery.pub or none. Gives that and its old text."""
+    public = node.folder / "keys" / "recovery.pub"
+    right = public.read_text()
+    node.lose_disk()
+    public.unlink()
+    if other:
+        shutil.copy(other.folder / "keys" / "recovery.pub", public)
+    return public, right
+
+
 @pytest.mark.parametrize("stale", [False, True])
 def test_a_restore_of_old_keys_takes_no_record_from_the_custodian(
     consortium: Consortium, stale: bool
@@ -291,12 +303,7 @@ def test_a_restore_of_old_keys_takes_no_record_from_the_custodian(
     alder, birch, *_ = nodes = consortium.found()
     consortium.night("monday", nodes, book=consortium.write("book.csv", BREACH))
     before, key = positions(alder, "monday"), key_of(alder)
-    public = alder.folder / "keys" / "recovery.pub"
-    right = public.read_text()
-    alder.lose_disk()
-    public.unlink()
-    if stale:
-        shutil.copy(birch.folder / "keys" / "recovery.pub", public)
+    public, right = restore_old_keys(alder, birch if stale else None)
 
     # The command waits for a node that is only starting.
     alder.start()
@@ -321,12 +328,7 @@ def test_a_restore_of_old_keys_seals_no_book_that_the_custodian_cannot_open(
     book = consortium.write("book.csv", BREACH)
     consortium.night("monday", nodes, book=book)
     key_of(alder)
-    public = alder.folder / "keys" / "recovery.pub"
-    right = public.read_text()
-    alder.lose_disk()
-    public.unlink()
-    if stale:
-        shutil.copy(birch.folder / "keys" / "recovery.pub", public)
+    public, right = restore_old_keys(alder, birch if stale else None)
     start([alder])
     consortium.open("tuesday", nodes)
     refused = alder.answer("submit", "tuesday", book)

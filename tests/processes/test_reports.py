@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
+from codes import REFUSED
 from consortium import (
     PATIENCE,
     Consortium,
@@ -18,7 +19,6 @@ from consortium import (
     utc,
 )
 from steps import (
-    REFUSED,
     await_leaving,
     call,
     everyone,

@@ -7,13 +7,13 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from codes import TIMEOUT
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch
 from steps import running
 from test_recovery import BREACH, key_of, positions, proves, rotate_and_erase, wipe
 
 import tidewater
 
-TIMEOUT = 5
 FIGURE = bytes([0xF6, 0x94, 0x87, 0xEE, 0xDF, 0x05])
 """987654321.23, as the store encodes it."""
 

@@ -14,7 +14,8 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, order, soon, start, utc
+from codes import REFUSED, UNAVAILABLE
+from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
 from expected import expect
 
 import tidewater
@@ -33,7 +34,6 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 """
 
 
-REFUSED = 4
 KEYS = {
     "draft": "7d1f3c0e-52a4-4b89-9e61-0c8a4f2b6d35",
     "final": "c94e0b7a1f6d4238a5b3e8d20f71c649",

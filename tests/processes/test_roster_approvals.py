@@ -5,8 +5,9 @@ import time
 from pathlib import Path
 
 import pytest
+from codes import REFUSED
 from consortium import PATIENCE, Consortium, Node, each, soon, start, switch, utc
-from steps import DAY, REFUSED, everyone, propose, restore, running
+from steps import DAY, everyone, propose, restore, running
 from test_carried_nights import kept_night
 
 

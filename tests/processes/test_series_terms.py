@@ -19,11 +19,11 @@ from consortium import (
     soon,
     start,
 )
+from steps import DAY
 from test_recovery import recover, wipe
 
 import tidewater
 
-DAY = 86_400
 CUTOFF = 1_893_499_200
 """Noon on the day of `TONIGHT`."""
 TONIGHT = "n-2030-01-01"

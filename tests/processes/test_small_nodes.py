@@ -3,8 +3,9 @@
 import subprocess
 
 import pytest
-from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, soon, start
-from steps import INVALID, program
+from codes import INVALID, UNAVAILABLE
+from consortium import PATIENCE, Consortium, Node, each, soon, start
+from steps import program
 
 PUBLIC = "output out.value[lane]: field = sum(x) * 123456789 + index(lane)\n"
 PRIVATE = "private output out.value[bank, lane]: field = x + index(lane)\n"

@@ -12,6 +12,7 @@ from threading import Thread
 
 import pytest
 from clock import Clock
+from codes import INVALID, OUTDATED, REFUSED, UNSOUND
 from consortium import (
     LAYOUT,
     PATIENCE,
@@ -45,8 +46,6 @@ from releases import (
     wait,
 )
 from test_next_coin import HEIR
-
-INVALID, REFUSED, UNSOUND, OUTDATED = 2, 4, 6, 7
 
 
 def test_seven_banks_stage_in_their_own_time_and_miss_no_night(

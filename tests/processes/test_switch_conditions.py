@@ -2,17 +2,16 @@
 
 import time
 
+from codes import UNSOUND
 from consortium import Consortium, Node, order
 from releases import LAST_RELEASE, OWN, Package, approve, stage
 from test_kept import await_kept, keep
 from test_staging_readiness import found_on_the_last_release, goes_on
 
-CHECK_FAILED = 6
-
 
 def refusal(node: Node) -> str:
     done = node.answer("upgrade", "stage", OWN)
-    assert done.returncode == CHECK_FAILED and "version 0.5.1" in done.stderr, done
+    assert done.returncode == UNSOUND and "version 0.5.1" in done.stderr, done
     return done.stderr
 
 

@@ -7,9 +7,10 @@ from pathlib import Path
 
 import pytest
 from clock import Clock
+from codes import REFUSED
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
-from releases import OWN, Package, shim, switch_to
-from steps import DAY, REFUSED, warnings
+from releases import OWN, Package, fail_reads, switch_to
+from steps import DAY, warnings
 from test_recovery import positions
 from test_staging_readiness import found_on_the_last_release
 
@@ -115,8 +116,8 @@ def test_a_read_error_during_the_switch_loses_nothing(
     alder.kill()
     switch_to(OWN, others)
     (alder.folder / "release").write_text(f"{OWN}\n")
-    monkeypatch.setenv("LD_PRELOAD", str(shim(consortium.root)))
-    monkeypatch.setenv("UNREADABLE", str(fault := consortium.write("fault", "")))
+    fault = fail_reads(monkeypatch, consortium.root)
+    fault.touch()
     alder.log.write_text("")
     alder.start()
     assert soon(lambda: re.search("listening|cannot be read", alder.log.read_text()), PATIENCE)
