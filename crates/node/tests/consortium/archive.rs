@@ -3,7 +3,7 @@
 use crate::harness::*;
 use std::{fs, path::PathBuf, time::Duration};
 use tidewater_base::Roster;
-use tidewater_node::{Config, api::*};
+use tidewater_node::api::*;
 use tidewater_tables::Source;
 
 /// A session in which each bank alone learns three times its figure, less the total.
@@ -156,15 +156,7 @@ fn damaged_results_are_fetched_again_and_stop_no_node() {
 #[test]
 fn a_bank_that_still_fetches_an_earlier_rosters_results_approves_none_of_their_names() {
     let mut consortium = Consortium::found(4);
-    consortium.banks[3].stop();
-    let rows: String = (0..6000).map(|cell| format!("{cell:0>100},g,1\n")).collect();
-    consortium.night(&clearing("missed", &format!("cell,group,limit\n{rows}")), "");
-    consortium.rotate(0);
-    for bank in &mut consortium.banks[..3] {
-        bank.stop();
-        bank.folder.set_config(&Config { mbit_s: 1, ..bank.folder.config().unwrap() }).unwrap();
-    }
-    consortium.banks.iter_mut().for_each(Bank::start);
+    consortium.miss_a_long_result();
     let away = &consortium.banks[3];
     eventually("it takes commands under the new roster", || {
         let status = away.client().status();

@@ -83,6 +83,12 @@ impl Browser {
     }
 
     /// Opens a bank's page as its owner.
+    /// Whether an element needs no scrolling sideways.
+    pub fn fits(&self, selector: &str) -> bool {
+        let part = format!("const part = document.querySelector('{selector}');");
+        self.script(&format!("{part} return part.scrollWidth <= part.clientWidth")) == true
+    }
+
     pub fn visit(&self, bank: &Bank) {
         self.open_page(bank.client());
     }

@@ -257,15 +257,7 @@ fn more_open_nights_cross_a_change_than_may_await_a_quorum() {
 fn what_a_bank_says_after_a_change_is_not_overridden_by_what_it_said_before() {
     let mut consortium = Consortium::found(4);
     consortium.banks[3].client().approve(&clearing("tuesday", CATALOGUE)).unwrap();
-    consortium.banks[3].stop();
-    let rows: String = (0..6000).map(|cell| format!("{cell:0>100},g,1\n")).collect();
-    consortium.night(&clearing("missed", &format!("cell,group,limit\n{rows}")), "");
-    consortium.rotate(0);
-    for bank in &mut consortium.banks[..3] {
-        bank.stop();
-        bank.folder.set_config(&Config { mbit_s: 1, ..bank.folder.config().unwrap() }).unwrap();
-    }
-    consortium.banks.iter_mut().for_each(Bank::start);
+    consortium.miss_a_long_result();
     let corrected = clearing("tuesday", "cell,group,limit\nacme-fx,acme,20\n");
     consortium.banks[0].ready();
     let digest = consortium.banks[0].client().approve(&corrected).unwrap().proposal;

@@ -58,18 +58,7 @@ impl Market {
         let key = |nth| Secrets::from_seed(Digest::of("test stranger", &nth).0).public_key();
         let strangers = (0..self.strangers).map(|nth| format!("s{nth},{}\n", key(nth)));
         let rows: String = self.filers.iter().enumerate().map(row).chain(strangers).collect();
-        let program = Program::Clearing {
-            keep: None,
-            currency: None,
-            window_mib: None,
-            allow_lookalikes: false,
-            concentrated_above: None,
-            readers: None,
-            filer_report: Default::default(),
-            catalogue: TextFile::new("catalogue.csv", CATALOGUE),
-            disclose: Some(Disclosure::Cells),
-            register: Some(TextFile::new("register.csv", format!("filer,key\n{rows}"))),
-        };
+        let program = clearing_job(CATALOGUE, Some(Disclosure::Cells), None, Some(&rows));
         self.consortium.approve(&SessionRequest { program, cutoff_unix_s, ..clearing(name, "") });
     }
 

@@ -234,23 +234,46 @@ impl Consortium {
         self.running().for_each(|bank| drop(bank.file(&request.name, rows)));
         self.finish(&request.name);
     }
+
+    /// The last bank misses the night `missed` and a change of roster. It comes back to peers whose links are thin, so
+    /// that result takes seconds to reach it.
+    pub fn miss_a_long_result(&mut self) {
+        self.banks[3].stop();
+        let rows: String = (0..6000).map(|cell| format!("{cell:0>100},g,1\n")).collect();
+        self.night(&clearing("missed", &format!("cell,group,limit\n{rows}")), "");
+        self.rotate(0);
+        for bank in &mut self.banks[..3] {
+            bank.stop();
+            bank.folder.set_config(&Config { mbit_s: 1, ..bank.folder.config().unwrap() }).unwrap();
+        }
+        self.banks.iter_mut().for_each(Bank::start);
+    }
 }
 
 pub fn clearing(name: &str, catalogue: &str) -> SessionRequest {
-    let catalogue = TextFile::new("catalogue.csv", catalogue);
-    let program = Program::Clearing {
+    let program = clearing_job(catalogue, Some(Disclosure::Cells), dollars(), None);
+    SessionRequest { name: name.to_owned(), program, cutoff_unix_s: None, cold: false }
+}
+
+/// The clearing job, with filers if it is given the rows of a register.
+pub fn clearing_job(
+    catalogue: &str,
+    disclose: Option<Disclosure>,
+    currency: Option<String>,
+    filers: Option<&str>,
+) -> Program {
+    Program::Clearing {
         keep: None,
-        catalogue,
-        disclose: Some(Disclosure::Cells),
-        register: None,
-        currency: dollars(),
+        catalogue: TextFile::new("catalogue.csv", catalogue),
+        disclose,
+        register: filers.map(|rows| TextFile::new("register.csv", format!("filer,key\n{rows}"))),
+        currency,
         window_mib: None,
         allow_lookalikes: false,
         concentrated_above: None,
         readers: None,
         filer_report: Default::default(),
-    };
-    SessionRequest { name: name.to_owned(), program, cutoff_unix_s: None, cold: false }
+    }
 }
 
 pub fn time_of_day(unix_s: u64) -> String {

@@ -46,18 +46,7 @@ fn the_upgrade_drafts_a_layout_from_the_note_of_the_last_book() {
     let drafted = "gross = amount=10..999.99\ntotals = none\nfinal-newline = false\n";
     assert_eq!([layout("nightly"), layout("kept")], [Some(drafted.into()), None]);
 
-    let program = Program::Clearing {
-        keep: None,
-        catalogue: TextFile::new("catalogue.csv", CATALOGUE),
-        disclose: Default::default(),
-        register: None,
-        currency: None,
-        window_mib: None,
-        allow_lookalikes: false,
-        concentrated_above: None,
-        readers: None,
-        filer_report: Default::default(),
-    };
+    let program = clearing_job(CATALOGUE, None, None, None);
     let checks = |session: &str, amount: &str| {
         let terms = SessionRequest { program: program.clone(), ..clearing(session, "") };
         client.approve(&terms).unwrap();

@@ -36,18 +36,7 @@ impl Counter {
         consortium.banks.iter().for_each(Bank::ready);
         let row = |seat| format!("f{seat},{}\n", secrets(seat).public_key());
         let rows: String = (0..SEATS).map(row).collect();
-        let program = Program::Clearing {
-            keep: None,
-            currency: None,
-            window_mib: None,
-            allow_lookalikes: false,
-            concentrated_above: None,
-            readers: None,
-            filer_report: Default::default(),
-            catalogue: TextFile::new("catalogue.csv", CATALOGUE),
-            disclose: Some(Disclosure::Cells),
-            register: Some(TextFile::new("register.csv", format!("filer,key\n{rows}"))),
-        };
+        let program = clearing_job(CATALOGUE, Some(Disclosure::Cells), None, Some(&rows));
         consortium.approve(&SessionRequest { program, ..clearing(NIGHT, "") });
         let mut counter = Self { consortium, night: String::new() };
         counter.await_night();

@@ -49,6 +49,7 @@ mod sessions;
 mod stale;
 mod stale_books;
 mod stops;
+mod taps;
 mod terms;
 mod tokens;
 mod upgrade;

@@ -13,19 +13,7 @@ fn daily(cutoff: u64) -> ScheduleRequest {
         cutoff: format!("{} UTC", time_of_day(cutoff)),
         ..Timetable::default()
     };
-    let catalogue = TextFile::new("catalogue.csv", CATALOGUE);
-    let program = Program::Clearing {
-        keep: None,
-        catalogue,
-        disclose: Some(Disclosure::Alerts),
-        register: None,
-        currency: dollars(),
-        window_mib: None,
-        allow_lookalikes: false,
-        concentrated_above: None,
-        readers: None,
-        filer_report: Default::default(),
-    };
+    let program = clearing_job(CATALOGUE, Some(Disclosure::Alerts), dollars(), None);
     ScheduleRequest {
         timetable,
         program,

@@ -39,19 +39,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
         (0..2000).map(|cell| format!("{},cp-{:03},6000\n", name(cell), cell / 4)).collect();
     let catalogue = format!("cell,group,limit\n{rows}");
     let mut consortium = troubled_consortium(&catalogue);
-    let catalogue = TextFile::new("catalogue.csv", catalogue);
-    let program = Program::Clearing {
-        keep: None,
-        catalogue,
-        disclose: Some(Disclosure::Groups),
-        register: None,
-        currency: None,
-        window_mib: None,
-        allow_lookalikes: false,
-        concentrated_above: None,
-        readers: None,
-        filer_report: Default::default(),
-    };
+    let program = clearing_job(&catalogue, Some(Disclosure::Groups), None, None);
     consortium.approve(&SessionRequest { program, ..clearing("clearing-tuesday", "") });
     consortium.running().take(4).for_each(|bank| drop(bank.file("clearing-tuesday", "")));
     consortium.banks[0].reach("clearing-tuesday", Milestone::Stocked);
@@ -108,9 +96,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
     browser.shows("#sessions", "Voting to abandon it: bank-002");
     browser.shows("#peers", "drops packets of 1280 bytes");
     browser.shows("#peers", "2 malformed");
-    let fits = "const card = document.querySelector('#peers');
-        return card.scrollWidth <= card.clientWidth";
-    assert_eq!(browser.script(fits), true);
+    assert!(browser.fits("#peers"));
     browser.screenshot("troubles.png");
 
     consortium.banks[3..5].iter_mut().for_each(Bank::stop);

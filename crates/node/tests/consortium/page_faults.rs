@@ -34,9 +34,7 @@ fn a_report_gives_the_real_breaches_and_finds_any_cell_by_a_plain_name() {
     browser.shows("#summary", "20 groups and 20 cells are in breach");
     browser.shows("#summary", "Amounts are in EUR");
     browser.shows("#rows", "1 to 15 of 80");
-    let fits = "const rows = document.querySelector('#findings');
-        return rows.scrollWidth <= rows.clientWidth";
-    assert_eq!(browser.script(fits), true);
+    assert!(browser.fits("#findings"));
 
     browser.click("#show option[value=current]");
     browser.shows("#rows", "1 to 15 of 40");

@@ -1,11 +1,14 @@
 //! What a node lets pass as the terms of a query.
 
-use crate::{harness::*, orders::order};
+use crate::{
+    harness::*,
+    orders::order,
+    taps::{Tap, tapped},
+};
 use std::sync::Arc;
-use tidewater_base::Disk;
 use tidewater_node::{Hooks, api::*};
 use tidewater_program::kept::NIGHT_AXIS;
-use tidewater_protocol::{Clock, Command, Conduct, Effects, Engine, Input, Links, Refusal, Reply};
+use tidewater_protocol::Command;
 
 const NETS: &str = "axis cell
     kept cell_net[night, cell]: decimal(2)
@@ -83,40 +86,22 @@ fn a_query_that_has_run_can_be_approved_late_or_again_but_only_on_its_terms() {
 }
 
 /// A member that proposes each query's nights the other way round.
-struct Reversing(Engine);
+struct Reversing;
 
-impl Conduct for Reversing {
-    fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input) {
-        self.0.handle(clock, disk, input);
-    }
-
-    fn command(
-        &mut self,
-        clock: Clock,
-        disk: &mut dyn Disk,
-        mut command: Command,
-    ) -> Result<Reply, Refusal> {
-        if let Command::Approve(proposal, _) = &mut command
+impl Tap for Reversing {
+    fn before_command(&mut self, command: &mut Command) {
+        if let Command::Approve(proposal, _) = command
             && let Some(nights) = Arc::make_mut(&mut proposal.job).axes.get_mut(NIGHT_AXIS)
         {
             nights.reverse();
         }
-        self.0.command(clock, disk, command)
-    }
-
-    fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
-        self.0.turn(clock, disk, links)
-    }
-
-    fn engine(&self) -> &Engine {
-        &self.0
     }
 }
 
 #[test]
 fn another_members_terms_must_read_their_nights_oldest_first() {
     let mut consortium = Consortium::create(4);
-    let reversing = |engine, _: &_| -> Box<dyn Conduct + Send> { Box::new(Reversing(engine)) };
+    let reversing = |engine, _: &_| tapped(engine, Reversing);
     consortium.banks[0]
         .start_with(Hooks { conduct: Some(Box::new(reversing)), ..Hooks::default() });
     consortium.banks[1..].iter_mut().for_each(Bank::start);

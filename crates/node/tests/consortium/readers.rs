@@ -3,6 +3,7 @@
 use crate::{
     filers::{Market, anywhere, listen},
     harness::*,
+    taps::tapped,
 };
 use std::{
     fs,
@@ -12,47 +13,16 @@ use std::{
     sync::{Arc, Mutex},
     time::Instant,
 };
-use tidewater_base::{Digest, Disk, Identity, PartySet, codec};
+use tidewater_base::{Digest, Identity, PartySet, codec};
 use tidewater_filer::{Carrier, Fetched, FilingError, Reader, Wishes};
 use tidewater_lies::{How, Liar, Switch};
 use tidewater_node::{Hooks, api::*};
 use tidewater_program::library::{Disclosure, FilerReport};
-use tidewater_protocol::{
-    Attested, Clock, Command, Conduct, Effects, Engine, Input, Links, Refusal, Reply, Statement,
-    Verdict,
-};
+use tidewater_protocol::{Attested, Effects, Statement, Verdict};
 use tidewater_tables::format_decimal;
 
 const NIGHT: &str = "monday";
 const CELLS: usize = 40;
-
-/// A member whose effects pass through a function.
-struct Tapped<F>(Box<dyn Conduct + Send>, F);
-
-impl<F: Fn(&mut Effects)> Conduct for Tapped<F> {
-    fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input) {
-        self.0.handle(clock, disk, input);
-    }
-
-    fn command(
-        &mut self,
-        clock: Clock,
-        disk: &mut dyn Disk,
-        command: Command,
-    ) -> Result<Reply, Refusal> {
-        self.0.command(clock, disk, command)
-    }
-
-    fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
-        let mut effects = self.0.turn(clock, disk, links);
-        self.1(&mut effects);
-        effects
-    }
-
-    fn engine(&self) -> &Engine {
-        self.0.engine()
-    }
-}
 
 /// Members that all listen, of whom the first `liars` deal false pads, and a reader.
 fn found(
@@ -69,7 +39,7 @@ fn found(
         }
         let conduct = move |engine, identity: &Identity| {
             let liar = Liar::new(engine, identity.clone(), How::FalsePads, switch.clone());
-            Box::new(Tapped(Box::new(liar), tap.clone())) as Box<dyn Conduct + Send>
+            tapped(liar, tap.clone())
         };
         bank.start_with(Hooks { conduct: Some(Box::new(conduct)), ..Hooks::default() });
     }

@@ -1,16 +1,17 @@
 //! Receipts that outlast both the bank's disk and the roster that signed them.
 
-use crate::{harness::*, upgrade};
+use crate::{
+    harness::*,
+    taps::{Tap, tapped},
+    upgrade,
+};
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
-use tidewater_base::{Disk, Party};
+use tidewater_base::Party;
 use tidewater_node::{Hooks, api::Readiness};
-use tidewater_protocol::{
-    Clock, Command, Conduct, Effects, Engine, Input, Links, Message, Receipt, Refusal, Reply,
-    Request, records, session,
-};
+use tidewater_protocol::{Effects, Message, Receipt, Request, records, session};
 
 pub fn receipt(bank: &Bank, night: &str) -> Option<Receipt> {
     bank.client().own_book(night).ok()?.counted?.receipt
@@ -87,23 +88,13 @@ fn a_receipt_from_before_an_upgrade_outlasts_a_disk_that_is_lost_after_it() {
 
 /// An engine whose requests of some kinds are slow, until it is told otherwise.
 struct Slow {
-    engine: Engine,
     kinds: fn(&Request) -> bool,
     is_slow: Arc<AtomicBool>,
     held: Vec<(Party, Message)>,
 }
 
-impl Conduct for Slow {
-    fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input) {
-        self.engine.handle(clock, disk, input);
-    }
-
-    fn command(&mut self, at: Clock, disk: &mut dyn Disk, it: Command) -> Result<Reply, Refusal> {
-        self.engine.command(at, disk, it)
-    }
-
-    fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
-        let mut effects = self.engine.turn(clock, disk, links);
+impl Tap for Slow {
+    fn after_turn(&mut self, effects: &mut Effects) {
         for (to, message) in &mut effects.sends {
             if let Message::Ask(asks, _) = message {
                 let slow = asks.extract_if(.., |(_, it)| (self.kinds)(it));
@@ -113,11 +104,6 @@ impl Conduct for Slow {
         if !self.is_slow.load(Relaxed) {
             effects.sends.append(&mut self.held);
         }
-        effects
-    }
-
-    fn engine(&self) -> &Engine {
-        &self.engine
     }
 }
 
@@ -181,9 +167,8 @@ fn lose_disk_and_be_slow(bank: &mut Bank, kinds: fn(&Request) -> bool) -> Arc<At
 pub fn start_slow(bank: &mut Bank, kinds: fn(&Request) -> bool) -> Arc<AtomicBool> {
     let is_slow = Arc::new(AtomicBool::new(true));
     let own = is_slow.clone();
-    let slow = move |engine, _: &_| -> Box<dyn Conduct + Send> {
-        Box::new(Slow { engine, kinds, is_slow: own.clone(), held: Vec::new() })
-    };
+    let slow =
+        move |engine, _: &_| tapped(engine, Slow { kinds, is_slow: own.clone(), held: Vec::new() });
     bank.start_with(Hooks { conduct: Some(Box::new(slow)), ..Hooks::default() });
     is_slow
 }

@@ -1,6 +1,9 @@
 //! What clients are told, and what is audited, when a node stops or stands still in mid-request.
 
-use crate::harness::*;
+use crate::{
+    harness::*,
+    taps::{Tap, tapped},
+};
 use std::{
     sync::{
         Arc, Mutex,
@@ -10,9 +13,8 @@ use std::{
     time::Duration,
 };
 use tempfile::TempDir;
-use tidewater_base::Disk;
 use tidewater_node::{Hooks, api::*};
-use tidewater_protocol::{Clock, Command, Conduct, Effects, Engine, Input, Links, Refusal, Reply};
+use tidewater_protocol::Command;
 
 /// Long enough, as a rule, for a request to get as far as it can. If not, a test only shows less.
 const MOMENT: Duration = Duration::from_secs(1);
@@ -27,29 +29,22 @@ struct Gates {
     has_come_after_book: AtomicBool,
 }
 
-struct Gated(Engine, Arc<Gates>);
+struct Gated(Arc<Gates>);
 
-impl Conduct for Gated {
-    fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input) {
-        drop(self.1.inputs.lock());
-        self.0.handle(clock, disk, input);
+impl Tap for Gated {
+    fn before_input(&mut self) {
+        drop(self.0.inputs.lock());
     }
 
-    fn command(&mut self, at: Clock, disk: &mut dyn Disk, it: Command) -> Result<Reply, Refusal> {
-        self.1.has_book.fetch_or(matches!(it, Command::Submit { .. }), Ordering::SeqCst);
-        self.0.command(at, disk, it)
+    fn before_command(&mut self, command: &mut Command) {
+        self.0.has_book.fetch_or(matches!(command, Command::Submit { .. }), Ordering::SeqCst);
     }
 
-    fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
-        if self.1.has_book.load(Ordering::SeqCst) {
-            self.1.has_come_after_book.store(true, Ordering::SeqCst);
-            drop(self.1.after_book.lock());
+    fn before_turn(&mut self) {
+        if self.0.has_book.load(Ordering::SeqCst) {
+            self.0.has_come_after_book.store(true, Ordering::SeqCst);
+            drop(self.0.after_book.lock());
         }
-        self.0.turn(clock, disk, links)
-    }
-
-    fn engine(&self) -> &Engine {
-        &self.0
     }
 }
 
@@ -60,7 +55,7 @@ fn gated() -> (Consortium, Arc<Gates>) {
     let own = gates.clone();
     consortium.banks[..3].iter_mut().for_each(Bank::start);
     consortium.banks[3].start_with(Hooks {
-        conduct: Some(Box::new(move |engine, _| Box::new(Gated(engine, own.clone())))),
+        conduct: Some(Box::new(move |engine, _| tapped(engine, Gated(own.clone())))),
         ..Hooks::default()
     });
     consortium.running().for_each(Bank::ready);

@@ -102,17 +102,7 @@ fn a_lot_shows_nothing_of_any_kind_of_item_in_any_digit() {
         };
         assert!(is_free(modulus, is_small, |_| 0..0), "{modulus}");
     }
-    let is_plain = |item| {
-        !matches!(
-            item,
-            Item::Digit(_)
-                | Item::NarrowDigit(_)
-                | Item::Bare(_)
-                | Item::Parity(_)
-                | Item::Decimal(_)
-                | Item::Blinded { .. }
-        )
-    };
+    let is_plain = |item| is_bitless(item) && !matches!(item, Item::Blinded { .. });
     assert!(is_free(Modulus::ring(2), is_plain, |_| 0..0));
 }
 
@@ -121,20 +111,17 @@ fn a_lot_shows_nothing_of_the_blinds_masks() {
     assert!(is_free(Modulus::ring(1), |item| matches!(item, Item::Blinded { .. }), |_| 0..0));
 }
 
+fn is_bitless(item: Item) -> bool {
+    !matches!(
+        item,
+        Item::Digit(_) | Item::NarrowDigit(_) | Item::Bare(_) | Item::Parity(_) | Item::Decimal(_)
+    )
+}
+
 /// The first test holds the items still, so it would not notice two that are the same. In a field this
 /// large, chance makes no two values equal or opposite.
 #[test]
 fn no_two_items_of_a_lot_share_a_secret() {
-    let is_bitless = |item| {
-        !matches!(
-            item,
-            Item::Digit(_)
-                | Item::NarrowDigit(_)
-                | Item::Bare(_)
-                | Item::Parity(_)
-                | Item::Decimal(_)
-        )
-    };
     let kinds = every_kind(Modulus::F61, 5);
     let candidates: Demand = kinds.iter().filter(|(item, _)| is_bitless(*item)).collect();
     let layout = Layout::new(&candidates);
