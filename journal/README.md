@@ -237,6 +237,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [lab-hosts](lab-hosts.md) | Every host runs the same command, and they share only facts. | One driver serves one machine and a hundred. | In part. See [one-driver](one-driver.md) |
 | [one-driver](one-driver.md) | The lab and the history recorder share their faults, client and filing, and differ in when each step is due. | The lab sees a node that forgets. It is no less code. The lab's check of 2,000 filers takes 7 s in place of 70. | Holds |
 | [names-and-old-data](names-and-old-data.md) | Old data is converted once, unless it is signed or a user holds it. Words that users see keep their names. | A test keeps earlier releases out of today's code. | Holds |
+| [rigs-and-names](rigs-and-names.md) | No two types of a crate share a name. The rigs share their steps, and no test went without a successor. | Of the review's five steps, only the first removed lines. A node's start is most of the process tests' cost. | Holds |
 | [tests-under-load](tests-under-load.md) | Tests that failed once were run in loops on few cores, with their output kept. | It found three faults of the product, and three ways in which tests disturbed each other. | Holds |
 
 ## Reviews by models

@@ -52,3 +52,7 @@ A search for runs of six equal lines found 419 pairs, of which 350 were alike on
 The true repeats were shorter or worded differently, and reading found them: the filer's way to reach listeners, today's date, and the saving of a receipt.
 
 Two tasks still ask for receipts, through that one function. One goes by the bank's filings, and the other by certificates after a lost disk, when there are no filings.
+
+## Release 7
+
+The review of 0.5.0 is followed up in [rigs-and-names](rigs-and-names.md).
