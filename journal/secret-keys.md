@@ -99,7 +99,7 @@ Figures are for one node among 100 banks. They are `explain`'s (e), whose consta
 | The size of a signed total against a limit, 10,000 rows | 41.9 GB, 94 layers, 4.0 GB of memory | **37.4 GB, 93, 4.0** | The same |
 | Ranks in 50 of 2,000 groups | 1.24 GB, 8 layers | **0.99 GB, 11** | 1.2 GB. The goal of 0.9 is missed |
 
-The ranks needed only another text. The compiler took a sum over 2,000 chosen groups for 2,000 times the gross, which is five digits. A `min` with the gross costs 5,000 comparisons, and takes a digit off 247,500.
+The ranks needed only another text. The compiler took a sum over 2,000 chosen groups for 2,000 times the gross, which is five digits. A `min` with the gross costs 5,000 comparisons, and takes a digit off 247,500. That pays only where the pairs are many: on real nodes the mean fell from 152 to 133 MiB among 25 banks with 100 groups ranked, but rose from 87 to 101 among seven with 1,000 (m). By `explain` the two meet at about 11 banks.
 
 Real nodes ran the old and the new code on the standard WAN, with 1,000 keys at each of seven banks (m). Each run was exact against a dictionary. The second program tests 14 times the count against 42, which has the degree that a count among 98 banks has.
 
@@ -107,6 +107,10 @@ Real nodes ran the old and the new code on the standard WAN, with 1,000 keys at 
 | --- | --- | --- |
 | `mules`, twice | 211 and 275; 212 and 274 | 192 and 253; 192 and 254 |
 | The same with a range of 0 to 98 | 268 and 338 | 209 and 277 |
+
+Ten banks with 10,000 clients each then ran once more on one busy machine, over the standard WAN and with `--lean`. They were exact against a dictionary. The mean node sent 2.46 GB and the busiest 2.91, where they had sent 2.90 and 3.52, and 4 are allowed (m).
+
+The example `keys`, with 10,000 rows at each of 100 banks, took 80 s of one processor in the tests' profile, with the making of its books and stock (m). So its gates are within the target of 90 s. The goal of 45 is not shown, as no optimised build was timed.
 
 **Wrong guesses.**
 
