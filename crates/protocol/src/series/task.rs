@@ -187,10 +187,15 @@ impl Editor {
         }
     }
 
-    /// The length of a document, if it is stored.
+    /// The length of a document, if it is stored. It reads each once after a start, and so finds damage.
     fn len(&mut self, cx: &mut Cx, digest: Digest) -> Option<usize> {
-        let read = || Document::load(cx.disk, digest).map_or(0, |document| document.0.len());
-        self.stored.contains(&digest).then(|| *self.lengths.entry(digest).or_insert_with(read))
+        if self.stored.contains(&digest) && !self.lengths.contains_key(&digest) {
+            match Document::load(cx.disk, digest) {
+                Some(document) => _ = self.lengths.insert(digest, document.0.len()),
+                None => _ = self.stored.remove(&digest),
+            }
+        }
+        self.lengths.get(&digest).copied().filter(|_| self.stored.contains(&digest))
     }
 
     /// The long tables of this bank's orders. It tells the ledger their lengths.
@@ -224,23 +229,19 @@ impl Editor {
         for (&number, deposit) in &deposits.all {
             let is_holder = deposit.holders.contains(bank);
             let is_awaited = deposit.is_secure && (is_holder || number <= last_awaited);
-            if !self.stored.contains(&deposit.digest) {
-                self.lacks_listed |= is_awaited;
-                self.fetch_deposit(cx, number, deposit, is_awaited);
-            } else if !is_holder {
-                let len = self.len(cx, deposit.digest);
+            // The next roster counts only the holders that the ledger knows of.
+            let owes_word = !is_holder && cx.ledger.takes_decisions();
+            let len = self.len(cx, deposit.digest);
+            self.lacks_listed |= is_awaited && (len.is_none() || owes_word);
+            match len {
+                None => self.fetch_deposit(cx, number, deposit, is_awaited),
                 // Its owner has lied. Shorter tables are kept, or they would be fetched again and again.
-                if len > Some(deposit.len) {
-                    continue;
+                Some(len) if len > deposit.len => continue,
+                Some(len) if len == deposit.len && owes_word => {
+                    let vote = Vote::HoldsDeposit(number);
+                    cx.vote(crate::Vote::Series(deposit.prefix.clone(), vote));
                 }
-                if len == Some(deposit.len) && cx.ledger.takes_decisions() {
-                    // The next roster counts only the holders that the ledger knows of.
-                    self.lacks_listed |= is_awaited;
-                    cx.vote(crate::Vote::Series(
-                        deposit.prefix.clone(),
-                        Vote::HoldsDeposit(number),
-                    ));
-                }
+                Some(_) => {}
             }
             kept.push(deposit.digest);
         }
@@ -282,11 +283,11 @@ impl Editor {
         let (mut kept, mut counted, mut bytes) = (BTreeSet::new(), BTreeSet::new(), [0; 2]);
         for listed in series.publications.iter().rev() {
             let digest = listed.publication.tables;
-            let is_stored = self.stored.contains(&digest);
             if counted.insert(digest) {
                 let len = self.len(cx, digest);
                 bytes = [bytes[0] + len.unwrap_or(0), bytes[1] + len.unwrap_or(MAX_TABLES)];
             }
+            let is_stored = self.stored.contains(&digest);
             let [fits, surely_fits] = bytes.map(|it| it <= MAX_LISTED_BYTES);
             if is_stored && (fits || listed.reviewers.contains(bank)) {
                 kept.insert(digest);

@@ -199,6 +199,21 @@ fn a_member_is_not_current_without_later_tables_that_it_has_said_it_holds() {
     assert!(!editor.is_current(&rig.bench.ledger));
 }
 
+#[test]
+fn a_holder_that_cannot_read_its_tables_fetches_them_again() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let (request, document) = ordered(&mut rig, "a");
+    assert_eq!(rig.cast(2..7, Vote::HoldsDeposit(1)), []);
+    let mut station = Station::new(&rig.bench, 6);
+    DOCUMENTS.put_bytes(&mut station.disk, &document.digest(), document.0.clone());
+    let mut editor = Editor::load(&mut station.disk);
+    // Only a read finds damage. So the next turn must not be one that lists the documents anew.
+    station.bare_turn(&rig.bench, |cx| DOCUMENTS.remove(cx.disk, &document.digest()));
+    turn(&mut station, &rig, &mut editor);
+    assert!(!editor.is_current(&rig.bench.ledger));
+    assert_eq!(station.asks(request).len(), 1);
+}
+
 /// Whether a member that starts on an empty disk is current after its first turn.
 fn is_current_on_an_empty_disk(rig: &Rig) -> bool {
     started(rig, 3).1.is_current(&rig.bench.ledger)
