@@ -120,6 +120,9 @@ pub enum Input {
     Uplink(u64),
     /// A vote to order. It is ordered at least once, if this incarnation lives.
     Vote(Bytes),
+    /// A vote is about to come, so the next block waits for it for at most this long. Otherwise a peer's block
+    /// could start the round just before, and the vote would take a round more.
+    AwaitVote(Duration),
     /// The answer to a commit that asked for a snapshot. The log pauses while two are owed.
     Snapshot {
         /// That commit's index.

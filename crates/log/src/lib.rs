@@ -195,6 +195,7 @@ impl Log {
                 assert!(vote.len() <= MAX_VOTE, "a vote of {} bytes is too long", vote.len());
                 self.replica.submit(vote);
             }
+            Input::AwaitVote(patience) => self.replica.await_vote(now + patience),
             Input::Snapshot { index, state } => {
                 self.replica.take_snapshot(index, &state, &mut self.out);
             }

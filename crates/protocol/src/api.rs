@@ -150,6 +150,8 @@ pub struct Effects {
     pub withdrawn: Vec<(Party, u64)>,
     /// Votes for the log.
     pub votes: Vec<Vote>,
+    /// How long the log's next block should wait for a vote that comes after those.
+    pub awaits_vote: Option<Duration>,
     /// Snapshots of the ledger that the log asked for, with their commit index.
     pub snapshots: Vec<(u64, Bytes)>,
     /// Receipts for filers: those that were sought, and those of the books that this party carried.

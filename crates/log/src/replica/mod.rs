@@ -133,6 +133,7 @@ impl Replica {
 
     pub fn submit(&mut self, vote: Bytes) {
         self.own.submit(vote);
+        self.pace.awaits_vote_until = None;
     }
 
     pub fn take_snapshot(&mut self, index: u64, state: &Bytes, out: &mut Outbox) {

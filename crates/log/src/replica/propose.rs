@@ -5,6 +5,7 @@
 //!   round and at most 60 ms.
 //! - A party that is not among the quick spends at most a 25th of its uplink on blocks, but makes
 //!   one at least every 1.5 s.
+//! - A party that has been told of a vote to come waits for it.
 
 use super::{Newcomer, Replica};
 use crate::quota::Alarm;
@@ -22,6 +23,8 @@ const SLOWEST_PACE: Duration = Duration::from_millis(250);
 /// quorum took, and at most this long. One that it leaves out holds the order up for a whole round.
 const LINGER_PART: u32 = 6;
 const LONGEST_LINGER: Duration = Duration::from_millis(60);
+/// The longest that a block waits for a vote, however often the application announces one.
+const LONGEST_AWAIT: Duration = Duration::from_millis(400);
 /// How long a party whose disk was behind keeps out of the rounds that it may have signed, since a
 /// fork gets it ignored. It cannot wait for ever, because the others may need it.
 const CAUTION: Duration = Duration::from_secs(2);
@@ -45,6 +48,8 @@ pub struct BlockPace {
     rest: Duration,
     /// The round of the last block of ours that we sent.
     pub announced: u64,
+    /// Until when its next block waits for a vote.
+    pub awaits_vote_until: Option<Duration>,
     /// When it made its last block.
     last_block: Option<Duration>,
     /// Since when its next has been possible.
@@ -70,6 +75,10 @@ impl Replica {
         // in `THRIFT` of the time between blocks.
         let micros = 1_000_000 * THRIFT * per_block / bytes_per_second.max(1);
         self.pace.rest = Duration::from_micros(micros).min(LONGEST_REST);
+    }
+
+    pub fn await_vote(&mut self, until: Duration) {
+        self.pace.awaits_vote_until = Some(until);
     }
 
     /// Both a new block and a commit wait for the quorum of a round.
@@ -111,6 +120,7 @@ impl Replica {
         let waits = [
             Some(since + wait),
             (round <= self.pace.avoided).then_some(self.pace.avoided_until),
+            self.pace.awaits_vote_until.map(|until| until.min(since + LONGEST_AWAIT)),
             self.rests_until(),
             self.paced_until(round, since),
         ];

@@ -1,8 +1,8 @@
 //! Vote-to-commit latency on a model of a wide-area network.
 
 use super::cluster::{Cluster, Scheduler, ms};
-use crate::Config;
 use crate::wire::Message;
+use crate::{Config, Input};
 use rand::{Rng, seq::SliceRandom};
 use std::iter::successors;
 use std::time::{Duration, Instant};
@@ -103,6 +103,10 @@ enum Trouble {
     Killed(usize),
     /// One party's delay has long been this.
     Straggler(Duration),
+    /// The nearest party's clock is 120 ms ahead. The others' logs may have been told to await their votes.
+    Skewed {
+        is_awaited: bool,
+    },
     /// At the cut-off, among the nearest quorum, some begin to fork and others die.
     Crisis {
         forkers: usize,
@@ -125,7 +129,8 @@ fn seal(n: usize, trouble: Trouble, runs: u64) -> f64 {
             cluster.run_for(ms(300));
         }
         cluster.settle();
-        let mut faulty = vec![0];
+        let (mut faulty, mut voters) = (vec![0], Vec::from_iter(0..n));
+        let mut first = cluster.timings.len();
         match trouble {
             Trouble::Killed(count) => (0..count).for_each(|node| cluster.crash(node)),
             Trouble::Crisis { forkers, dead } => {
@@ -138,11 +143,20 @@ fn seal(n: usize, trouble: Trouble, runs: u64) -> f64 {
                 let liars = faulty.iter().map(|liar| cluster.nodes[*liar].identity.clone());
                 cluster.scheduler = splitting(liars.collect(), wide_area(delays, PARITY));
             }
+            Trouble::Skewed { is_awaited } => {
+                for node in (0..n).filter(|_| is_awaited) {
+                    cluster.feed(node, Some(Input::AwaitVote(ms(300))));
+                }
+                let nearest = (0..n).min_by_key(|party| delays[*party]).unwrap();
+                first = cluster.vote(nearest, 8) as usize;
+                voters.retain(|party| *party != nearest);
+                cluster.run_for(ms(120));
+            }
             Trouble::None | Trouble::Straggler(_) => {}
         }
         let began = cluster.now;
-        let first = cluster.timings.len();
-        cluster.running().into_iter().for_each(|node| _ = cluster.vote(node, 8));
+        let running = cluster.running();
+        voters.into_iter().filter(|it| running.contains(it)).for_each(|it| _ = cluster.vote(it, 8));
         cluster.settle();
         let sealed_at = |party| {
             let ordered = cluster.timings[first..].iter().flat_map(|(_, ordered)| ordered);
@@ -168,6 +182,23 @@ fn a_seal_takes_three_hops_whatever_a_straggler_does_and_also_when_t_die() {
     assert!(seal(31, Trouble::None, 2) < 3.5 * 0.283);
     assert!(seal(31, Trouble::Straggler(ms(900)), 2) < 3.5 * 0.295);
     assert!(seal(31, Trouble::Killed(10), 2) < 3.5 * 0.4);
+}
+
+#[test]
+fn a_clock_that_is_ahead_costs_a_seal_no_hop_if_blocks_await_their_votes() {
+    assert!(seal(31, Trouble::Skewed { is_awaited: false }, 2) > 3.5 * 0.283);
+    assert!(seal(31, Trouble::Skewed { is_awaited: true }, 2) < 3.5 * 0.283);
+}
+
+#[test]
+fn votes_that_are_announced_for_ever_and_never_come_do_not_stop_the_log() {
+    let mut cluster = Cluster::started(4, 1, Config::default());
+    let vote = cluster.vote(0, 8) as usize;
+    for _ in 0..50 {
+        (0..4).for_each(|node| cluster.feed(node, Some(Input::AwaitVote(ms(300)))));
+        cluster.run_for(ms(100));
+    }
+    assert_eq!(cluster.timings[vote].1.len(), 4);
 }
 
 /// Without three of the nearest, the quorum is there after 317 ms.

@@ -44,6 +44,9 @@ impl TurnOutbox {
         for vote in effects.votes {
             to_log(tidewater_log::Input::Vote(vote.encode()));
         }
+        if let Some(patience) = effects.awaits_vote {
+            to_log(tidewater_log::Input::AwaitVote(patience));
+        }
         for (index, state) in effects.snapshots {
             to_log(tidewater_log::Input::Snapshot { index, state });
         }

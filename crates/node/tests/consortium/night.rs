@@ -129,7 +129,7 @@ fn a_schedule_survives_a_restart_and_runs_its_night_alone() {
     let Progress::Delivered(result) = bank.reach(name, Milestone::Delivered) else {
         unreachable!()
     };
-    // The early seal leads by a measured trip of up to 0.8 s, and later trips may be quicker.
+    // The early seal leads by a measured trip of up to 0.9 s, and later trips may be quicker.
     assert!(result.delivered_unix_ms >= (cutoff - 1) * 1000, "{result:?}, {cutoff}");
     let cells = format!("cell,alert\nacme-fx,0\nacme-rates,{}\nbolt-fx,1\n", u8::from(counts));
     assert_eq!(bank.table(name, "cells"), cells);

@@ -59,6 +59,8 @@ pub(crate) struct Io {
     /// Whether the bank's policy lets its book go to a job.
     pub may_deal_book: Box<dyn Fn(&tidewater_program::Job) -> bool + Send + Sync>,
     pub votes: Vec<Vote>,
+    /// How long the log's next block should wait for a further vote.
+    pub awaits_vote: Option<Duration>,
     pub chores: Vec<Chore>,
     pub effort: Effort,
     pub wake: Option<Duration>,
@@ -147,6 +149,7 @@ impl Io {
             deals_unchecked: false,
             may_deal_book: Box::new(|_| true),
             votes: Vec::new(),
+            awaits_vote: None,
             chores: Vec::new(),
             effort: Default::default(),
             wake: None,

@@ -146,7 +146,7 @@ waits! {
     /// The most that a vote to seal comes ahead of a timed cut-off. Liars can lengthen the trips that it
     /// goes by, and then let the seal through at once. It is under the nearest members' trip across the world,
     /// since far members that vote sooner than those cost the log a hop. See `journal/early-seal.md`.
-    Early = 0.8;
+    Early = 0.9;
     /// For the peers' clocks to be compared again, before this party's ends an approval.
     Clocks = 15.0;
     /// For the remaining books of a late session, once a quorum has filed. What held up those banks

@@ -534,6 +534,7 @@ impl Conduct for Engine {
         effects.receipts = std::mem::take(&mut self.tasks.receipts.gathered);
         effects.ordered = std::mem::take(&mut self.orders.approvals);
         effects.votes = std::mem::take(&mut self.shared.io.votes);
+        effects.awaits_vote = self.shared.io.awaits_vote.take();
         effects.chores = std::mem::take(&mut self.shared.io.chores);
         match self.shared.io.halt {
             None => effects,

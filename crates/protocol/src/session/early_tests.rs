@@ -92,12 +92,22 @@ fn with_trips(bench: &Bench, trips_ms: &[u64]) -> Station {
 
 #[test]
 fn the_lead_is_a_short_recent_trip_and_under_a_second() {
-    for (trips, lead) in [([900, 300, 5000], 300), ([4000; 3], 800)] {
+    for (trips, lead) in [([900, 300, 5000], 300), ([4000; 3], 900)] {
         let bench = &mut with_books(5);
         let station = &mut with_trips(bench, &trips);
         assert!(!is_early(bench, station, lead + 1));
         assert_eq!(station.io.wake, Some(Duration::from_millis(1)));
         assert!(is_early(bench, station, lead));
+    }
+}
+
+#[test]
+fn the_log_is_told_to_wait_just_before_an_early_vote_and_not_after_it() {
+    let bench = &mut with_books(5);
+    let station = &mut with_trips(bench, &[800]);
+    for (left_ms, patience_ms) in [(1001, None), (1000, Some(300)), (801, Some(101)), (800, None)] {
+        assert_eq!(is_early(bench, station, left_ms), left_ms == 800);
+        assert_eq!(station.io.awaits_vote.take(), patience_ms.map(Duration::from_millis));
     }
 }
 

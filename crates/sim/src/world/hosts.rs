@@ -190,6 +190,9 @@ impl World {
             self.checkers.voted_with(&self.scenario, &self.nodes, party, &vote)?;
             self.offer_vote(party, vote);
         }
+        if let Some(patience) = effects.awaits_vote {
+            self.tell_log(party, tidewater_log::Input::AwaitVote(patience));
+        }
         for receipt in effects.receipts.iter().filter(|_| is_honest) {
             self.deliver_receipt(party, receipt)?;
         }

@@ -17,6 +17,9 @@ use tidewater_base::Revision;
 
 /// The longest that a party waits before it reads the wall clock again for a cut-off.
 const CLOCK_POLL: Duration = Duration::from_secs(10);
+/// The log's next block waits for an early vote from this part of the lead before it is due. A peer whose clock
+/// is a little ahead would otherwise start the round, and this party's block would leave without the vote.
+const NOTICE_PART: u32 = 4;
 
 /// Whether this party's vote to seal, early or not, is in the ledger or on its way.
 pub(crate) fn has_reached_cutoff(cx: &mut Cx, session: &Session) -> bool {
@@ -42,8 +45,13 @@ fn vote_early(cx: &mut Cx, session: &Session) {
     let mut trips = Vec::from(cx.io.trips.clone());
     trips.sort_unstable();
     let lead = trips.get(trips.len() / 4).copied().unwrap_or_default().min(longest);
-    if left > lead {
-        return cx.wake_at(cx.now() + (left - lead).min(CLOCK_POLL));
+    let (due_in, notice) = (left.saturating_sub(lead), lead / NOTICE_PART);
+    if due_in > notice {
+        return cx.wake_at(cx.now() + (due_in - notice).min(CLOCK_POLL));
+    }
+    if !due_in.is_zero() {
+        cx.io.awaits_vote = Some(due_in + notice / 2);
+        return cx.wake_at(cx.now() + due_in);
     }
     // The bank's own vote to extend may still be on its way.
     let extension = cx.decisions().latest(&Subject::Extension(session.terms.name.clone()));
