@@ -274,6 +274,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [small-books-measured](small-books-measured.md) | The new proof, packing, fewer hops and the fence together, on one machine | [Performance](../docs/reference/performance.md) has the current figures |
 | [side-by-side](side-by-side.md) | The cheaper proof and the six hops were timed in turn with the code before them: 12 to 27% less CPU, and 8% more bytes with filers. The late fixes of 0.4.0 changed little but memory | A record |
 | [first-release](first-release.md) | The first release's figures | A record |
+| [figures-of-release-7](figures-of-release-7.md) | Version 0.6.0 on 100 machines, run by run | A record |
 | [final-figures](final-figures.md) | Version 0.4.0 on 100 machines, run by run | A record |
 | [earlier-figures](earlier-figures.md) | Liars, jitter, cold sessions and MP-SPDZ, with versions 0.2.0 and 0.3.0 | A record |
 | [peers](peers.md) | Side by side with Velox and MP-SPDZ: 2.8 to 5.5 times their rate of multiplication | Measured with the first release only |

@@ -1,6 +1,6 @@
 # Sealing one trip early
 
-> **Since then.** The lead is the [lower quartile](five-hops.md#every-hop) of the trips. A dead or lying bank's book [no longer holds it off](faulty-nights.md).
+> **Since then.** The lead is the [lower quartile](five-hops.md#every-hop) of the trips, and [at most 0.9 s](#clocks-that-differ). A dead or lying bank's book [no longer holds it off](faulty-nights.md).
 
 ## The problem
 
@@ -42,9 +42,25 @@ We expected each member's own trip to be its best lead. But the nearest quorum m
 Probably their blocks completed the round without some near members' blocks, whose votes then needed a later commit. That was not traced.
 The cap makes the leads equal, and it is fitted to the standard WAN. On a network with half those delays the hop may come back, at half the price. Members could agree on a lead in the ledger, which did not seem worth a vote.
 
+## Clocks that differ
+
+Among 100 machines, the seal took a fourth hop in nine nights of eleven. It came 0.41 to 0.50 s after the cut-off, in place of 0.16. We had blamed [slow machines or short leads](five-hops.md#every-hop), and both guesses were wrong.
+The nodes' logs of eight nights showed that 8 to 28 members had made their block of that round with no vote, a few milliseconds before their vote was due. The same members did so night after night, and more of them as time went on.
+So the machines' clocks had drifted apart by more than the 50 ms that the nearest member's block takes. That block started the round, and everybody answered it at once. In one of those nights the log was still running, to the same effect.
+
+| Option | Verdict |
+| --- | --- |
+| Set the clocks better | Banks' clocks will differ by as much |
+| A member that is woken without a vote always lingers | It slows every lone vote, and bears only as much skew as it lingers |
+| Let the vote ride in any block from a second before the cut-off | The seal could land before the cut-off although nobody lies |
+| **The engine tells the log that a vote is coming, and the next block waits for it** | Chosen. No vote comes sooner, so no rule changes. The notice is a quarter of the lead, and the log never waits over 0.4 s |
+
+In the log's simulator, among 31 with the nearest clock 120 ms ahead, a seal takes 1.11 s without the wait and 0.90 s with it. With equal clocks it takes 0.89 s.
+Unequal leads now matter less too, so the cap went from 0.8 to 0.9 s, which is what three hops take. That gains 0.1 s by itself (calculated). [The runs among 100](figures-of-release-7.md) have both changes.
+
 ## What it costs
 
-Liars can lengthen the trips and then let the seal through at once. So a night may close up to 0.8 s early, and the promise now says a second. One pending book, or one vote to extend, forces the usual seal and no more.
+Liars can lengthen the trips and then let the seal through at once. So a night may close up to 0.9 s early, and the promise now says a second. One pending book, or one vote to extend, forces the usual seal and no more.
 
 ## Not worth building
 
