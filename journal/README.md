@@ -35,7 +35,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [lean-nodes](lean-nodes.md) | The lab has lean nodes, and checks the fit by an estimate of a healthy run. | A node of the default night takes about 420 MiB of memory and 270 of disk among seven. | Holds |
 | [long-books-in-pieces](long-books-in-pieces.md) | A long book's shares travel in pieces, which its dealer computes when they are asked for. | Among 100, dealing a million cells takes 458 MB in place of 1,048. | In part |
 | [reserve-of-long-books](reserve-of-long-books.md) | Repairs go in stages, a correction shares its draft's blobs, an exposure saves nothing, and the window borrows more. | A register asks 18 GiB of disk in place of 23, and that holds against open repairs. | Holds |
-| [slow-members](slow-members.md) | Why a member that is thin, or is killed every few seconds, costs more than a dead one. | It is not seeded, and it becomes a king. | Not mended |
+| [slow-members](slow-members.md) | A member that keeps restarting is seeded, and deals no stock that the others can make. | It costs about as much as a dead one. The night in which a fault begins still costs more. | Holds |
 | [books-before-stock](books-before-stock.md) | Long books are computed and checked beside the turns, and a member that is late with its own book leaves the stock alone. | A slow bank is no longer shut out. | Holds |
 | [honeybadgermpc](honeybadgermpc.md) | No commitment to each share: public-key work is done once for each batch. | It shows that proofs for each share take 99% of that system's dealer. | Holds |
 | [headers-and-dispersal](headers-and-dispersal.md) | Only a header's digest goes in the log, and shares travel while it is ordered. | With the ring, the slowest receipt took 7.2 s in place of 21. | In part. See [pacing-the-stock](pacing-the-stock.md) |

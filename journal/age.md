@@ -75,12 +75,32 @@ before the stock is sure to be made.
 | Is killed every 8 s | 6.5 | 3.9 |
 | Is killed every 3.5 s | 10.5 | 7.6, and 11.2 at worst |
 
-So a member that is killed every few seconds, or has a very thin link, still costs more than a dead one. That is not mended. [A later entry](slow-members.md) has the causes.
+So a member that is killed every few seconds, or has a very thin link, still costs more than a dead one. [A later entry](slow-members.md) has the causes, and mends a part.
 
 ## What still grows
 
 - **A start** checks every page of the index, reads the head of every record, and then looks over every result once. That finds damage while peers still have good copies. The keys and
-  heads also stay in memory. Ending either needs an index that is read on demand, and another way to find damage.
+  heads also stay in memory. Ending either needs an index that is read on demand, and another way to find damage. It is known issue 167, and [the last section](#what-a-start-reads) has the details.
 - **A newcomer** must hold every bank's records, so it fetches them all. Peers together may make a node check 4,096 pieces a second. Among 100 banks that is eight nights.
 - The ledger has every name that was ever used, and a result is looked up by its name in a list.
 - A bank that keeps no positions, or that has recovered some which no report has read, still looks at all its records after each discard.
+
+## What a start reads
+
+We started a copy of one of four nodes after 785 nights, alone, with an optimised build. Its archive had 106 MiB on the disk, in an index and 4,100 packs.
+
+| Who reads | What | Why it stays |
+| --- | --- | --- |
+| redb, when it opens | Every page of the index, from the device | It trusts its pages afterwards. Without this check, damage would give a wrong value or a panic |
+| `read_places` | Every page again, for the keys | Every lookup, and every question whether a key is absent, is answered from that map |
+| `Packs::open` | Every pack, five to a night | It finishes erasures that a crash has interrupted, and those are of secrets |
+| `Store::load` of the records | 15,834 heads, 20 to a night, each in a transaction of its own | The node claims to peers that it holds these pieces, and counts them towards each bank's cap |
+| `Chain::load` and the listing | A certificate and a line for each night | The chain of verdicts ends at the first one that is missing |
+
+That came to 338 MB in 71,000 reads before the API listened, of which 87 MB were from the device. The counts are measured, and their division among the rows is by reading the code.
+
+| Option | Verdict |
+| --- | --- |
+| Check the index in the background | Not built. The node would vote and answer from pages that nobody has checked |
+| Save a summary of the heads, and read only those that are newer | Not built. It removes one pass of three, and a summary that outlives a damaged piece says that the node holds what it does not |
+| An index for each span of nights, opened on demand | This would end the growth. It changes the archive's layout, its migrations and the records' comparison, so it is work for another release |

@@ -1,8 +1,8 @@
 //! Whom a dealer seeds. An unseeded party that does not ack costs a dispersal: two more trips
 //! through the log, and up to three times its Δ. So the seeds go to those least likely to ack.
 //!
-//! Those are first the silent, the late and the suspects, and then the eighth of all parties that
-//! are furthest behind with their own dealings. A carrier tells filers to seed the farthest next.
+//! Those are first the silent, the late, the restless and the suspects, and then the eighth of all parties
+//! that are furthest behind with their own dealings. A carrier tells filers to seed the farthest next.
 
 use super::{Slot, state::awaited_in_vain};
 use crate::{
@@ -93,7 +93,7 @@ fn ranked(cx: &Cx, holdouts: Holdouts, ties: Ties) -> Vec<Party> {
     let reputation = &cx.io.reputation;
     // One that has just died still has its link. But a session opens while the log is busy.
     let silent = cx.silent();
-    let laggards = holdouts.all() | cx.links.behind_in_log;
+    let laggards = holdouts.all() | cx.links.behind_in_log | cx.restless();
     let against = |party| {
         let is_rationed = reputation.rationed().contains(party);
         (

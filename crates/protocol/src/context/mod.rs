@@ -12,6 +12,7 @@ pub(crate) mod pursuit;
 pub(crate) mod ranking;
 pub(crate) mod reputation;
 pub(crate) mod rest;
+pub(crate) mod restless;
 pub(crate) mod search;
 pub(crate) mod serving;
 pub(crate) mod storage;

@@ -35,6 +35,17 @@ impl Cx<'_> {
         self.links.silent(self.committee, self.me, self.wait(Wait::Silence))
     }
 
+    /// The [restless](super::restless) peers, whose links keep being made anew.
+    pub fn restless(&self) -> PartySet {
+        let (span, starts) = (self.wait(Wait::Restless), &self.io.reputation.link_starts);
+        self.others().iter().filter(|peer| starts[*peer].are_within(span, self.now())).collect()
+    }
+
+    /// Whether this party keeps starting again.
+    pub fn is_restless(&self) -> bool {
+        self.io.reputation.own_starts().are_within(self.wait(Wait::Restless), self.clock.unix)
+    }
+
     /// This party's own suspects, and those whom the ledger has found to lie.
     pub fn suspects(&self) -> PartySet {
         let record = &self.ledger.record;
@@ -42,9 +53,9 @@ impl Cx<'_> {
         self.io.reputation.suspects() | culprits.copied().collect()
     }
 
-    /// Those to ask for data last: suspects, and parties that did not get their own dealing out.
+    /// Those to ask for data last: suspects, the restless, and parties that did not get their own dealing out.
     pub fn doubtful(&self) -> PartySet {
-        self.suspects() | self.ledger.record.late_dealers
+        self.suspects() | self.restless() | self.ledger.record.late_dealers
     }
 
     /// These parties, from the most to the least likely to answer well and soon.

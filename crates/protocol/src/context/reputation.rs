@@ -1,5 +1,6 @@
 //! What a party has learnt about its peers: who is proven to lie, and who is only slow.
 
+use super::restless::Starts;
 use crate::{Accusation, Offence};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -18,6 +19,8 @@ struct Saved {
     absences: BTreeMap<Party, u32>,
     /// The parties whose votes the log or the ledger has had to ration.
     rationed: PartySet,
+    /// This party's own starts, by its wall clock.
+    starts: Starts,
 }
 
 pub(crate) struct Reputation {
@@ -30,6 +33,8 @@ pub(crate) struct Reputation {
     pub data_wait: Duration,
     /// A decaying count of the hops for which too few subscribers sent data in time.
     pub shortfalls: f32,
+    /// When the link to each party was made.
+    pub link_starts: Vec<Starts>,
 }
 
 impl Reputation {
@@ -41,6 +46,7 @@ impl Reputation {
             late_shares: vec![0.0; n],
             data_wait: Duration::ZERO,
             shortfalls: 0.0,
+            link_starts: vec![Starts::default(); n],
         }
     }
 
@@ -90,6 +96,15 @@ impl Reputation {
                 .for_each(|party| *counts(&mut self.saved).entry(party).or_default() += 1);
             SAVED.put(disk, &(), &self.saved);
         }
+    }
+
+    pub fn own_starts(&self) -> Starts {
+        self.saved.starts
+    }
+
+    pub fn note_own_start(&mut self, disk: &mut dyn Disk, unix: Duration) {
+        self.saved.starts.note(unix);
+        SAVED.put(disk, &(), &self.saved);
     }
 
     pub fn rationed(&self) -> PartySet {

@@ -55,6 +55,10 @@ waits! {
     /// A peer that has sent no packet for this much longer than a quorum is taken for dead. Its
     /// link would last for seconds more, and an idle one carries a packet every second and a half.
     Death = 1.75;
+    /// A party that has started four times within this is [restless](super::restless).
+    Restless = 120.0;
+    /// For the dealings of a lot that lacks a quorum to move on, beyond two trips, before a restless party deals too.
+    Bystander = 1.0;
     /// Before dispersing for the dead ahead of a quorum of acks. A party that has just started has
     /// few links yet.
     Gone = 0.5;

@@ -273,7 +273,9 @@ impl Engine {
                 rations.rationed.iter().for_each(|party| io.reputation.note_rationed(disk, party));
             }
             Event::CaughtUp => {
-                *active = true;
+                if !std::mem::replace(active, true) {
+                    io.reputation.note_own_start(disk, clock.unix);
+                }
                 self.tasks.results.start(ledger, identity.me);
             }
         }
@@ -399,6 +401,7 @@ impl Conduct for Engine {
                 if is_new && io.reachable.len() == identity.committee().quorum() {
                     io.quorum_back = clock.now;
                 }
+                io.reputation.link_starts[peer].note(clock.now);
                 io.asking.link_reset(peer);
                 self.tasks.records.link_up(peer);
                 self.serving.link_up();

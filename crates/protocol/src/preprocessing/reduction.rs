@@ -128,7 +128,7 @@ impl Reduction {
                 // Faking this lead takes more than t/2 liars. A smaller one is taken if no more is
                 // likely to be heard, since a wrong result only fails the check.
                 let is_sure = lead as usize > cx.committee.t() / 2
-                    || expected.is_subset(inquiry.tally.heard())
+                    || (expected - cx.restless()).is_subset(inquiry.tally.heard())
                     || cx.after(&mut inquiry.confirming, cx.wait(Wait::Confirmation));
                 is_sure.then_some(Conclusion::Decoded { basis, dissenters })
             }

@@ -2,6 +2,7 @@
 //! only that its own story took place.
 
 mod abreast;
+mod age;
 mod bundles;
 mod burdens;
 mod caps;

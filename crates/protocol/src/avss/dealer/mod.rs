@@ -1,5 +1,6 @@
 //! Dealing: this party's input and its part of each lot.
 
+mod bystander;
 mod input;
 mod long;
 mod pieces;
@@ -14,11 +15,12 @@ use super::{
 use crate::{
     DealingId, Halt, LotId, Purpose,
     context::{chores::ChoreResult, cx::Cx},
-    ledger::Session,
+    ledger::{Lot, LotUse, Session},
     member::filing::Filings,
     member::room::LotRoom,
     require,
 };
+use bystander::Bystander;
 use bytes::Bytes;
 use std::{
     cell::Cell,
@@ -109,6 +111,7 @@ pub(crate) struct Dealer {
     /// Whether this party has had a turn in the session.
     has_begun: bool,
     pacing: Pacing,
+    bystander: Bystander,
     /// The lots that it deals for.
     pub room: LotRoom,
     /// Whether it deals no lot at all for now.
@@ -195,17 +198,19 @@ impl Dealer {
 
     /// Deals for a lot, or deals again what an earlier incarnation left incomplete.
     fn deal_lot(&mut self, cx: &mut Cx, session: &Session, holdouts: Holdouts) -> Option<()> {
-        let is_due = |lot: &LotId| {
-            let slot = Slot::Lot(*lot);
+        let stands_back = self.bystander.stands_back(cx, session);
+        let is_due = |lot: &&Lot| {
+            let slot = Slot::Lot(lot.id);
             let is_open = match session.dealing_in(slot, cx.me) {
-                Some(posted) => !posted.complete && !self.disowned.contains(lot),
+                Some(posted) => !posted.complete && !self.disowned.contains(&lot.id),
+                None if stands_back && matches!(lot.usage, LotUse::Stock(_)) => false,
                 None => session.is_next(slot, cx.me),
             };
             is_open && !self.drafts.contains_key(&slot)
         };
         require(!self.is_paused)?;
         let lots = session.recent_lots().filter(|lot| self.room.takes(lot));
-        let due = Vec::from_iter(lots.map(|lot| lot.id).filter(is_due));
+        let due = Vec::from_iter(lots.filter(is_due).map(|lot| lot.id));
         // Every filer waits for the next fold's mask. One for keys is so short that it delays no stock.
         let lot = match due.iter().copied().find(|lot| session.masks_keys(*lot)) {
             Some(mask) => mask,
