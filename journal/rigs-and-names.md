@@ -69,4 +69,4 @@ All twelve went. That method wrongly names a function that only a derived `Displ
 
 ## Duplicates
 
-Since 0.5.0, `duplicates` found 41 pairs that were not marked as boilerplate. Five were logic written twice, all in tests, and are mended. In the product there are only a trait's or a handler's signature, a struct's fields, and two commands' arguments.
+Since 0.5.0, `duplicates` found 41 pairs that were not marked as boilerplate. Five were logic written twice, all in tests, and are mended. One pair of set-ups in `test_layouts.py` is still alike in shape. In the product there are only a trait's or a handler's signature, a struct's fields, and two commands' arguments.
