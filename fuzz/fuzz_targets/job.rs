@@ -13,7 +13,7 @@ use tidewater_fuzz::{PARTIES, tables::filled};
 use tidewater_program::{
     Allowance, Job, Plan, admit, compile, declarations,
     kept::{self, Read},
-    library::{Disclosure, EXAMPLES, QUERIES, clearing_source},
+    library::{ClearingText, Disclosure, EXAMPLES, Floor, QUERIES},
     name_members,
 };
 use tidewater_report::{Before, Night, Positions};
@@ -60,7 +60,14 @@ const LINES: [&str; 16] = [
 /// A shipped program or none, with some lines changed.
 fn source(input: &mut Unstructured) -> Result<String> {
     let shipped = match input.choose_index(3)? {
-        0 => clearing_source(*input.choose(&Disclosure::ALL)?, input.arbitrary()?),
+        0 => ClearingText {
+            level: *input.choose(&Disclosure::ALL)?,
+            has_group_limit: input.arbitrary()?,
+            has_filers: false,
+            is_long: input.arbitrary()?,
+            floor: *input.choose(&[Floor::None, Floor::Above(0), Floor::Above(100)])?,
+        }
+        .source(),
         1 => input.choose(&[&EXAMPLES[..], &QUERIES].concat())?.1.into(),
         _ => String::new(),
     };
