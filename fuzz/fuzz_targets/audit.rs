@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use chain::Writer;
+use chain::{SignedLine, Writer};
 use flate2::{Compression, write::GzEncoder};
 use libfuzzer_sys::fuzz_target;
 use std::{collections::BTreeMap, fs, io::Write, sync::LazyLock};
@@ -63,10 +63,13 @@ fn packed(text: &[u8]) -> Vec<u8> {
     packer.finish().unwrap()
 }
 
+fn lines<'a>(texts: &'a BTreeMap<&str, Vec<u8>>) -> impl Iterator<Item = &'a [u8]> {
+    [PACKED, LIVE].into_iter().flat_map(|name| texts[name].split(|it| *it == b'\n'))
+}
+
 /// The entries that a person would read in these files, by their numbers.
 fn entries(texts: &BTreeMap<&str, Vec<u8>>) -> Vec<AuditEntry> {
-    let lines = [PACKED, LIVE].into_iter().flat_map(|name| texts[name].split(|it| *it == b'\n'));
-    let mut entries: Vec<AuditEntry> = lines.flat_map(serde_json::from_slice).collect();
+    let mut entries: Vec<AuditEntry> = lines(texts).flat_map(serde_json::from_slice).collect();
     entries.sort_by_key(|entry| entry.number);
     entries.dedup_by(|one, other| one.number.is_some() && one == other);
     entries
@@ -107,8 +110,8 @@ fuzz_target!(|data: &[u8]| {
     let Ok(found) = verify_audit_log(folder, 1, None) else { return assert!(is_damaged) };
     assert!(found.faults.is_empty() || texts != *sound || is_damaged, "{:?}", found.faults);
     // With no signed line left, only a digest that was kept elsewhere can show what is gone.
-    let read = entries(&texts);
-    if found.faults.is_empty() && !is_damaged && read.iter().any(|entry| entry.number.is_some()) {
-        assert_eq!(read, entries(sound));
+    let has_chain = lines(&texts).any(|line| SignedLine::parse(line).is_some());
+    if found.faults.is_empty() && !is_damaged && has_chain {
+        assert_eq!(entries(&texts), entries(sound));
     }
 });

@@ -57,6 +57,15 @@ const LINES: [&str; 16] = [
     "output groups.net[group]: decimal(2) = 0 when sum(counted) > 3",
 ];
 
+/// A line whose secret axis, if it declares one, has three keys. Evaluating 10,000 takes half a minute here.
+fn shortened(line: &str) -> String {
+    let mut words: Vec<_> = line.split(' ').collect();
+    if let ["axis", _, "secret", len, ..] = &mut words[..] {
+        *len = "3";
+    }
+    words.join(" ") + "\n"
+}
+
 /// A shipped program or none, with some lines changed.
 fn source(input: &mut Unstructured) -> Result<String> {
     let shipped = match input.choose_index(3)? {
@@ -68,7 +77,7 @@ fn source(input: &mut Unstructured) -> Result<String> {
             floor: *input.choose(&[Floor::None, Floor::Above(0), Floor::Above(100)])?,
         }
         .source(),
-        1 => input.choose(&[&EXAMPLES[..], &QUERIES].concat())?.1.into(),
+        1 => input.choose(&[&EXAMPLES[..], &QUERIES].concat())?.1.lines().map(shortened).collect(),
         _ => String::new(),
     };
     let mut lines: Vec<_> = shipped.lines().collect();
