@@ -229,6 +229,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [simulator](simulator.md) | The real log and engine run in virtual time, under seeded faults. | It found a stranded lot and three causes of slow nights. Its seeds caught 18 of 20 planted faults. | Holds |
 | [fault-checks](fault-checks.md) | A checker judges only what clients saw, with its own arithmetic. | It found two faults in the handover that lost results or receipts. Its last run on 17 machines was clean. | Holds |
 | [history-of-release-7](history-of-release-7.md) | The history check gains release 7's features, and fails a run whose planned events were rare. | No promise broke, also through real power losses. Two plans were too small for their feature, which the new count caught. | Holds |
+| [freezing-release-7](freezing-release-7.md) | Five recorded cases hold what release 7 newly stores, and tests open them from the freeze on. | They take 6.8 MB. The audit log and the settings got fuzz targets. | Holds |
 | [outsiders-checks](outsiders-checks.md) | The checker also records readers, reports, a publisher, queries and a staged upgrade. | Each new check fails on a forged record. | Holds |
 | [differential-test](differential-test.md) | Random programs are compared with an evaluator that follows the manual. | It found a flaw in a proof that other tests had missed. | Holds |
 | [manual](manual.md) | The manual has five parts. Its guides have one task each, and five reference pages are generated. | Start, concepts and guides have about 10,500 words, where an operator's path alone had 19,700. | Holds |
