@@ -40,7 +40,7 @@ No seed failed. The plan was 2,000 seeds, at the 3.5 s of CPU that a seed of `al
 | `seeds all` | 8,100,000 | 600 | About 6 s |
 | `series` | 8,200,000 | 100 | 7.9 s |
 | `orders all` | 8,210,000 | 150 | 2.7 s |
-| `seeds liars`, `crashes` and `restores`, among up to 7 | 8,220,000, in steps of 10,000 | 100 each | 2.0, 2.7 and 3.8 s |
+| `seeds liars`, `crashes`, `restores` and `refills`, among up to 7 | 8,220,000, in steps of 10,000 | 100 each | 2.0, 2.7, 3.8 and 4.0 s |
 
 ## Installing
 
