@@ -11,6 +11,7 @@ from zipfile import ZipFile
 from zoneinfo import ZoneInfo
 
 import pytest
+from clock import Clock
 from codes import REFUSED, TIMEOUT, UNAVAILABLE
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, soon, start
 from manual import blocks
@@ -70,8 +71,8 @@ class Job:
     def saved(self, name: str) -> dict:
         return json.loads((self.out / name).read_text())
 
-    def awaits_the_result(self) -> None:
-        assert soon((self.out / "receipt.json").exists, PATIENCE)
+    def awaits_the_result(self, within: float = PATIENCE) -> None:
+        assert soon((self.out / "receipt.json").exists, within)
         assert self.process.poll() is None
 
 
@@ -83,16 +84,20 @@ def far_zone() -> ZoneInfo:
     return max(zones, key=lambda zone: now.astimezone(zone).date() != now.date())
 
 
-def set_order(consortium: Consortium, nodes: list[Node], cutoff: datetime, *options: object) -> str:
+def set_order(
+    consortium: Consortium, nodes: list[Node], cutoff: datetime, *options: object, lead: int = 1
+) -> str:
     layout = consortium.write("layout.txt", "currency = USD\ngross = 100..9999\n")
-    when = ["--cutoff", f"{cutoff:%T} {cutoff.tzinfo}", "--lead-minutes", 1]
+    when = ["--cutoff", f"{cutoff:%T} {cutoff.tzinfo}", "--lead-minutes", lead]
     terms = [*(options or consortium.clearing), "--layout", layout]
     each(lambda node: node.ok("schedule", "set", "night", *when, *terms, "--yes"), nodes)
     return f"night-{cutoff:%F}"
 
 
-def follow_alder(consortium: Consortium, nodes: list[Node], cutoff: datetime, *job: object) -> None:
-    set_order(consortium, nodes, cutoff, *job, "--follow", "alder", *consortium.no_floor)
+def follow_alder(
+    consortium: Consortium, nodes: list[Node], cutoff: datetime, *job: object, lead: int = 1
+) -> None:
+    set_order(consortium, nodes, cutoff, *job, "--follow", "alder", *consortium.no_floor, lead=lead)
 
 
 def soon_in(seconds: int) -> datetime:
@@ -358,22 +363,28 @@ def test_a_book_is_not_late_for_a_night_that_opens_on_other_terms(consortium: Co
 
 @both
 def test_it_outlasts_a_change_of_terms_that_its_node_slept_through(
-    consortium: Consortium, client: str
+    consortium: Consortium, client: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    alder, *followers = consortium.found()
+    clock = Clock(monkeypatch, consortium.root)
+    alder, *followers = nodes = consortium.found()
     newer = consortium.write("newer.csv", CATALOGUE + "new/fx,new,1000.00\n")
-    cutoff, own = soon_in(60), ["--catalogue", newer, *consortium.currency]
-    name = set_order(consortium, [alder], cutoff, *own)
+    cutoff, own = soon_in(1800), ["--catalogue", newer, *consortium.currency]
+    name = set_order(consortium, [alder], cutoff, *own, lead=31)
     book = consortium.book("300.00")
     jobs = [Job(client, alder, book)]
     assert soon(lambda: f"{name}/submissions" in (alder.folder / "audit.log").read_text(), PATIENCE)
-    follow_alder(consortium, [alder], cutoff, *own, "--revision", 2)
+    follow_alder(consortium, [alder], cutoff, *own, "--revision", 2, lead=31)
     assert alder.process
     alder.process.send_signal(signal.SIGSTOP)
-    follow_alder(consortium, followers, cutoff, *consortium.clearing)
+    follow_alder(consortium, followers, cutoff, *consortium.clearing, lead=31)
     jobs += [Job(client, node, book) for node in followers]
     jobs[1].awaits_the_result()
     alder.process.send_signal(signal.SIGCONT)
+    # Its time begins as the node wakes, so a slow setup takes none of it.
+    jobs[0].awaits_the_result(within=50)
+    for job in jobs[2:]:
+        job.awaits_the_result()
+    clock.jump(cutoff.timestamp(), nodes)
     for job in jobs:
         job.ends(0)
 
