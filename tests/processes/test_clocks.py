@@ -35,7 +35,7 @@ def test_a_wrong_clock_neither_discards_a_result_nor_approves_a_later_night(
     alder.configure(keep_results='"1d"')
     clock, now = restart_shifted(consortium, [alder]), time.time()
     # Its next night is due in an hour, and any later one within an hour of that time of day.
-    alder.ok(*order("n", now + 3 * HOUR, 120), *consortium.clearing)
+    assert succeeds(alder, *order("n", now + 3 * HOUR, 120), *consortium.clearing)
 
     def shown_unharmed() -> float:
         time.sleep(3)
@@ -59,7 +59,7 @@ def test_an_order_joins_an_open_night_however_long_that_has_waited(consortium: C
     assert soon(lambda: succeeds(alder, *submit), PATIENCE)
     restart_shifted(consortium, nodes, 8 * DAY)
     assert dogwood.json("status")["now_unix_ms"] > 1000 * (cutoff + 7 * DAY)
-    dogwood.ok(*command)
+    assert succeeds(dogwood, *command)
     assert soon(lambda: succeeds(dogwood, *submit), PATIENCE)
 
 
