@@ -216,7 +216,7 @@ fn lean_nodes_clear_books_of_a_set_length_and_the_report_has_the_estimates() {
     assert!(error.contains("cannot hold 11 of 10 cells"), "{error}");
 }
 
-/// Its nodes would need terabytes.
+/// The night's nodes would need terabytes.
 #[test]
 fn a_night_that_does_not_fit_the_machine_is_refused_before_any_node_starts() {
     let scratch = Scratch::new();

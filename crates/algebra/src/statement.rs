@@ -16,18 +16,18 @@ pub struct Committed(pub [Vec<Extent>; 2]);
 pub struct Aligned {
     /// Each array's number and factor.
     pub terms: Vec<(usize, Scalar)>,
-    /// It is added to every entry.
+    /// The constant, which is added to every entry.
     pub constant: Scalar,
 }
 
-/// That some products add up to a result, entry by entry.
+/// A claim that some products add up to a result, entry by entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProductClaim {
     /// Every array in it has just this length. They and its scalars have at least this precision.
     pub extent: Extent,
     /// Pairs of factors.
     pub products: Vec<[Aligned; 2]>,
-    /// Their sum.
+    /// The sum of the products.
     pub result: Aligned,
 }
 
@@ -38,7 +38,7 @@ pub struct ProductClaim {
 pub struct LinearForm<'a> {
     /// An array's number, and a weight for each of its entries. An array may have any number of terms.
     pub terms: Vec<(usize, Lazy<'a>)>,
-    /// It is no wider than the widest array.
+    /// The constant, which is no wider than the widest array.
     pub constant: Scalar,
 }
 
@@ -73,6 +73,6 @@ pub trait Witness {
     /// The arrays that are committed before the challenge.
     fn first(&mut self) -> Vec<Column>;
 
-    /// Those that are committed after it.
+    /// The arrays that are committed after the challenge.
     fn second(&mut self, challenge: [u8; 32]) -> Vec<Column>;
 }

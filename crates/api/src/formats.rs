@@ -51,7 +51,7 @@ impl RosterFile {
         self.members.iter().map(|card| card.name.clone()).collect()
     }
 
-    /// Its step between releases, if it is the upgrade of its predecessor.
+    /// The roster's step between releases, if it is the upgrade of its predecessor.
     pub fn step(&self) -> Option<Upgrade> {
         match self.format {
             FIRST_UPGRADE_FORMAT => Some(Upgrade::FIRST),

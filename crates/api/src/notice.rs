@@ -57,7 +57,7 @@ impl Notice {
         Self { epochs: epochs.collect(), planned, state: None, absent: Vec::new() }
     }
 
-    /// Its epochs, of which nothing is proven.
+    /// The notice's epochs, of which nothing is proven.
     pub fn epochs(self) -> Vec<Epoch> {
         let entries = self.epochs.into_iter().take(MAX_EPOCHS);
         entries.map(|Entry { roster, succession }| Epoch { roster, succession }).collect()

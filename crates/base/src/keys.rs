@@ -92,7 +92,7 @@ impl Secrets {
         self.with_exchange_secret(|secret| other * secret)
     }
 
-    /// Its public half.
+    /// The public half of the Diffie-Hellman secret.
     pub fn exchange_key(&self) -> PublicKey {
         curve::compress(self.with_exchange_secret(RistrettoPoint::mul_base))
     }

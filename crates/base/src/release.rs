@@ -25,7 +25,7 @@ pub struct Manifest {
     pub release: u32,
     /// The digest of its rules.
     pub rulebook: Digest,
-    /// Its first version.
+    /// The release's first version.
     pub version: Version,
     /// The oldest release whose filers and other clients it serves.
     pub clients_from: u32,

@@ -126,7 +126,7 @@ impl Roster {
         &self.cards
     }
 
-    /// Their names.
+    /// The members' names.
     pub fn names(&self) -> impl Iterator<Item = String> {
         self.cards().iter().map(|card| card.name.clone())
     }
@@ -161,7 +161,7 @@ pub struct Identity {
     pub roster: Arc<Roster>,
     /// This member.
     pub me: Party,
-    /// Its secrets.
+    /// The member's secrets.
     pub secrets: Secrets,
 }
 

@@ -46,11 +46,11 @@ pub enum ClientError {
     /// The proxy will not connect to this listener, so nothing was sent.
     #[error("the proxy {proxy} does not connect to {url}: {advice}")]
     ProxyRefused {
-        /// Its `host:port`.
+        /// The proxy's `host:port`.
         proxy: String,
         /// The listener.
         url: String,
-        /// Its answer, and what to do about that.
+        /// The proxy's answer, and what to do about that.
         advice: &'static str,
     },
     /// The node refused.

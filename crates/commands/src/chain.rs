@@ -24,9 +24,9 @@ pub struct ChainLink {
     pub certificate: Certificate,
     /// Whether it has an outcome, of which no table was checked.
     pub lacks_tables: bool,
-    /// Its files that nothing vouches for.
+    /// The result's files that nothing vouches for.
     pub unchecked: Vec<String>,
-    /// Those that rest on the bank's own signature alone.
+    /// The files that rest on the bank's own signature alone.
     pub vouched: Vec<String>,
 }
 

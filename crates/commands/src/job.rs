@@ -447,7 +447,7 @@ pub struct Members {
 }
 
 impl Members {
-    /// Their names.
+    /// The members' names.
     pub fn names(&self, context: &Context) -> Result<Vec<String>> {
         let folder = context.folder();
         let path = folder.roster_path();

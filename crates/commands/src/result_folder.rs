@@ -20,7 +20,7 @@ pub const PRIVATE: &str = "private.json";
 pub const RECEIPT: &str = "receipt.json";
 /// The bank's report, which the daily job saves beside the result.
 pub const REPORT: &str = "report.json";
-/// Its rows.
+/// The rows of the bank's report.
 pub const REPORT_ROWS: &str = "report.csv";
 
 /// A file of a result.

@@ -8,10 +8,11 @@ use tidewater_log::coin::Outline;
 /// What a founding is for. Nothing of a founding for one purpose counts in one for the other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Purpose {
-    /// It makes the key of the roster's log.
+    /// The founding makes the key of the roster's log.
     #[default]
     Service,
-    /// It makes a key for a roster that does not serve yet, which counts only if the old ledger takes it.
+    /// The founding makes a key for a roster that does not serve yet, which counts only if the old
+    /// ledger takes it.
     ///
     /// A node that loses its disk meanwhile catches up under the old roster, and knows nothing of this
     /// one. So any number of members can forget a rehearsal, and there may be several charters of one.

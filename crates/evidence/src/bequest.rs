@@ -23,11 +23,11 @@ impl NameTag {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Usage {
-    /// It has a verdict.
+    /// The session has a verdict.
     Sealed,
     /// A quorum cancelled it.
     Cancelled,
-    /// It lapsed with no book.
+    /// The session lapsed with no book.
     Lapsed,
     /// A change of roster ended it, under a release before the fourth.
     GivenUp,
@@ -45,7 +45,8 @@ pub struct LoggedWord {
     pub serial: u64,
     /// Whether it has withdrawn its approval, or votes to cancel.
     pub cancels: bool,
-    /// Its votes on the cut-off, if the change of roster dropped an open session of this name.
+    /// The bank's votes on the cut-off, if the change of roster dropped an open session of this
+    /// name.
     pub timing: Option<LoggedTiming>,
 }
 

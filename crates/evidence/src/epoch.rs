@@ -14,7 +14,7 @@ pub struct EpochChange {
     pub release: u32,
     /// The digest of that release's rules.
     pub rulebook: Digest,
-    /// Its first version.
+    /// That release's first version.
     pub version: Version,
     /// The oldest release whose clients it serves.
     pub clients_from: u32,
@@ -22,7 +22,7 @@ pub struct EpochChange {
     pub last: Digest,
     /// The digest of the encoded lasting state.
     pub state: Digest,
-    /// Its length, which bounds what a peer can make a node hold while it fetches that.
+    /// The state's length, which bounds what a peer can make a node hold while it fetches that.
     pub state_bytes: u64,
 }
 

@@ -12,7 +12,7 @@ pub struct Opened {
     pub session: String,
     /// The digest of its proposal.
     pub proposal: Digest,
-    /// Its id in the ledger.
+    /// The session's id in the ledger.
     pub id: u64,
     /// Names how the members' release deals and proves a filer's book.
     pub method: Digest,
@@ -38,7 +38,7 @@ pub struct Filed {
     pub proposal: Digest,
     /// The filer's position in that register.
     pub position: u32,
-    /// Its book.
+    /// The filer's book.
     pub seat: Seat,
 }
 

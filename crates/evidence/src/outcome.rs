@@ -5,11 +5,11 @@ use serde::{Deserialize, Serialize};
 /// What became of one bank's input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Status {
-    /// It is part of the result.
+    /// The input is part of the result.
     Counted,
-    /// Its proof of the declared bounds failed, so it counts as zeros.
+    /// The input's proof of the declared bounds failed, so it counts as zeros.
     OutOfRange,
-    /// It had no accepted input at the cut-off, so it counts as zeros.
+    /// The bank had no accepted input at the cut-off, so its input counts as zeros.
     Absent,
 }
 

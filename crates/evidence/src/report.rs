@@ -46,7 +46,7 @@ impl Reported {
         Digest::of(Self::DOMAIN, self)
     }
 
-    /// Its outputs, as the result has them.
+    /// The report's outputs, as the result has them.
     pub fn outputs(self) -> Vec<Output> {
         let unpacked = |(output, flags)| {
             let Some(Flags { len, bits }) = flags else { return output };

@@ -7,7 +7,7 @@ use tidewater_base::{Digest, HashTree, PublicKey, Revision, Roster};
 /// A seat's newest folded book.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoldedBook {
-    /// Its digest, which covers the seat, its key, the revision and the label.
+    /// The book's digest, which covers the seat, its key, the revision and the label.
     pub book: Digest,
     /// The number that its filer gave it.
     pub revision: Revision,
@@ -34,7 +34,7 @@ pub struct Folded {
     pub proposal: Digest,
     /// The filer's position in that register.
     pub position: u32,
-    /// Its book.
+    /// The filer's book.
     pub seat: FoldedBook,
 }
 
@@ -48,7 +48,7 @@ pub enum End {
     Abandoned(Digest),
     /// A quorum cancelled it.
     Cancelled,
-    /// It lapsed with no book.
+    /// The session lapsed with no book.
     Lapsed,
 }
 
@@ -74,13 +74,13 @@ pub struct SeatsRoot {
 /// One seat under a [`SeatsRoot`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leaf {
-    /// Its place in the tree.
+    /// The leaf's place in the tree.
     pub position: u32,
     /// Without it, a path would show its holder which of its neighbours have filed.
     pub salt: Digest,
-    /// Its filer's key.
+    /// The key of the seat's filer.
     pub key: PublicKey,
-    /// Its book, if it has one.
+    /// The seat's book, if it has one.
     pub seat: Option<FoldedBook>,
 }
 
@@ -111,7 +111,7 @@ pub enum Unproven {
     /// No quorum signed its root.
     #[error(transparent)]
     Root(#[from] Invalid),
-    /// Its leaf is another's, or is not in the tree.
+    /// The proof's leaf is another's, or is not in the tree.
     #[error("its leaf is not this filer's under that root")]
     Leaf,
 }

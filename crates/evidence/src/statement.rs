@@ -35,10 +35,10 @@ pub struct Attested<S> {
 /// Why an attestation does not hold.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Invalid {
-    /// It is in a format that this release does not know.
+    /// The attestation is in a format that this release does not know.
     #[error("it has format {0}, which needs a newer release")]
     Format(u32),
-    /// It belongs to another roster.
+    /// The attestation belongs to another roster.
     #[error("it was signed under roster {0}; verify it with that roster")]
     Roster(Digest),
     /// A signature is wrong or repeated.
@@ -111,7 +111,7 @@ pub struct Verdict {
     pub session: String,
     /// The digest of its proposal: the program, its parameters and the cut-off.
     pub proposal: Digest,
-    /// Its place in the delivery order under this roster, from 0.
+    /// The session's place in the delivery order under this roster, from 0.
     pub sequence: u64,
     /// The digest of the verdict before it, or the roster's fingerprint for the first.
     pub previous: Digest,

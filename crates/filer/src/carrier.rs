@@ -43,7 +43,7 @@ type Result<T> = std::result::Result<T, ClientError>;
 pub struct Carrier {
     agent: ureq::Agent,
     url: String,
-    /// Its `host:port`.
+    /// The listener's `host:port`.
     address: String,
     /// Whether it has yet to answer the last request.
     is_silent: Arc<AtomicBool>,
@@ -115,7 +115,7 @@ impl Carrier {
         self.is_spare
     }
 
-    /// Its address.
+    /// The listener's URL.
     pub fn url(&self) -> &str {
         &self.url
     }

@@ -20,7 +20,7 @@ pub(super) type DraftName = (Revision, Digest);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct KeptDraft {
-    /// That of its shape. A night that a later roster opens again has another.
+    /// The context of the draft's shape. A night that a later roster opens again has another.
     pub context: Digest,
     pub draft: Draft,
     /// The digest of the header that was sent.

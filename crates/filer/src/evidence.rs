@@ -13,9 +13,10 @@ use tidewater_protocol::{
 /// A book that its night has taken.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Accepted {
-    /// Its digest and its status.
+    /// The book's digest and its status.
     pub seat: Seat,
-    /// Its filer's number for it. That is [`Revision::IMPORTED`] for a book from before revisions.
+    /// The filer's number for the book. That is [`Revision::IMPORTED`] for a book from before
+    /// revisions.
     pub revision: Revision,
     /// Who says so.
     pub evidence: Evidence,

@@ -33,7 +33,7 @@ struct Search<'a> {
 enum Lead {
     Open(Roster, Offered),
     Ended(SeatProof),
-    /// It has ended, and no quorum has signed that.
+    /// The night has ended, and no quorum has signed that.
     Unproven {
         has_result: bool,
     },

@@ -51,7 +51,7 @@ use tidewater_protocol::filers::Unfit;
 /// Why an outsider lacks what it came for.
 #[derive(Debug, thiserror::Error)]
 pub enum FilingError {
-    /// Its folder cannot be used.
+    /// The outsider's folder cannot be used.
     #[error(transparent)]
     Folder(#[from] tidewater_folder::Error),
     /// A member could not be reached, or refused.

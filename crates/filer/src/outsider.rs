@@ -39,16 +39,16 @@ const BUSY: Duration = Duration::from_secs(30);
 /// What an outsider does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// It files books.
+    /// A filer files books.
     Filer,
-    /// It fetches results.
+    /// A reader fetches results.
     Reader,
-    /// It signs a series' tables.
+    /// A publisher signs a series' tables.
     Publisher,
 }
 
 impl Role {
-    /// That of the outsider whose folder this is, if it is one's.
+    /// The role of the outsider whose folder this is, if it is one's.
     pub fn of(path: &Path) -> Result<Option<Self>, Error> {
         for role in [Self::Filer, Self::Reader, Self::Publisher] {
             if exists(&role.key_path(path))? {
@@ -92,7 +92,7 @@ pub struct Heard<'a, A> {
     pub roster: Roster,
     /// All the listeners.
     pub via: &'a [Carrier],
-    /// Its place among them.
+    /// The place among them of the listener that answered.
     pub at: usize,
 }
 
@@ -135,12 +135,12 @@ impl Outsider {
         locked.map_err(|cause| Error::io(key, cause))
     }
 
-    /// Its folder.
+    /// The outsider's folder.
     pub fn path(&self) -> &Path {
         &self.path
     }
 
-    /// Its secrets.
+    /// The outsider's secrets.
     pub fn secrets(&self) -> &Secrets {
         &self.secrets
     }

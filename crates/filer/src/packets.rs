@@ -23,7 +23,7 @@ pub(super) struct Packets<'a> {
     highest: Option<Revision>,
     /// This book's digests, headers and drafts, by the book that each replaces.
     drafts: BTreeMap<Option<Digest>, (Digest, Digest, Draft)>,
-    /// Those that this run has made.
+    /// The books that this run has made.
     new: Vec<Digest>,
     /// What it dealt last.
     upload: Option<Upload>,

@@ -26,7 +26,7 @@ use tidewater_client::ClientError;
 const BEAT: Duration = Duration::from_secs(1);
 /// The leader runs alone for this many beats before each rival. The first only fills buffers.
 const ALONE: usize = 3;
-/// It is left alone once it needs no more than this many.
+/// The leader is left alone once it needs no more than this many beats.
 const NEARLY_DONE: u64 = 15;
 /// The beats without a rival on a link that is full. Each rival costs such a link about one.
 const REST: usize = 60;
@@ -58,7 +58,7 @@ pub(super) struct Race<'a, T> {
 
 /// Dropping it breaks its transfer off.
 struct Runner<T> {
-    /// Its listener's place in the list.
+    /// The place of the runner's listener in the list.
     at: usize,
     moved: Arc<AtomicU64>,
     outcome: mpsc::Receiver<Result<T, ClientError>>,
@@ -84,7 +84,7 @@ impl<T: Send + 'static> Runner<T> {
         self.marks[self.marks.len().saturating_sub(ago + 1)]
     }
 
-    /// Its bytes in a beat, over the last so many.
+    /// The bytes that the transfer has moved in a beat, over the last so many.
     fn pace(&self, beats: usize) -> u64 {
         (self.mark(0) - self.mark(beats)).div_ceil(beats as u64)
     }
@@ -209,7 +209,7 @@ mod tests {
 
     #[derive(Clone, Copy)]
     enum Conduct {
-        /// It reads so many bytes a second, once it has read so many.
+        /// The listener reads so many bytes a second, once it has read so many.
         Reads(fn(u64) -> u64),
         StopsReading,
         NeverAnswers,

@@ -30,7 +30,8 @@ pub(super) struct Round<'a, T> {
 }
 
 impl<'a, T> Round<'a, T> {
-    /// It asks those at these `places` in `via`, and last those that have left a request unanswered.
+    /// A round that asks the listeners at these `places` in `via`, and last those that have left a
+    /// request unanswered.
     pub fn new(
         via: &'a [Carrier],
         places: impl IntoIterator<Item = usize>,

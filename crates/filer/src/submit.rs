@@ -61,7 +61,8 @@ struct Filing<'a> {
     lookout: Option<Lookout>,
     /// The last upload, unless its carrier has gone down since.
     handed_over: Option<HandedOver>,
-    /// Those that have had it in vain. A quick liar must not get it again before the others.
+    /// The listeners that have had the book in vain. A quick liar must not get it again before the
+    /// others.
     spent: Vec<usize>,
     /// Since when some listener has borne out a receipt for a night from before roots.
     borne_out: Option<Instant>,
@@ -72,7 +73,7 @@ struct Filing<'a> {
 enum Visit {
     /// Nothing that another listener says could change the outcome.
     Settled,
-    /// It says that a night from before roots has its result.
+    /// The listener says that a night from before roots has its result.
     BearsOut,
     /// The packet is with the carrier in this place, or need not be.
     Holds(usize),

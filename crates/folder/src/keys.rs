@@ -57,7 +57,7 @@ impl Folder {
         }))
     }
 
-    /// Its place in the history's last roster that it has a key of.
+    /// The bank's place in the history's last roster that it has a key of.
     pub fn last_identity(&self) -> Result<Option<Identity>, Error> {
         let history = self.history()?;
         let rosters = history.iter().rev().filter_map(|epoch| epoch.roster.roster().ok());
@@ -84,8 +84,8 @@ impl Folder {
         Ok(place(&keys))
     }
 
-    /// Its place in a roster that follows the one in which it has this card. If that roster has the card's key or the
-    /// folder's newest, the bank stays, and a missing key is an error.
+    /// The bank's place in a roster that follows the one in which it has this card. If that roster
+    /// has the card's key or the folder's newest, the bank stays, and a missing key is an error.
     pub fn next_identity(&self, own: &Card, next: Arc<Roster>) -> Result<Option<Identity>, Error> {
         let keys = [Some(own.signing_key), self.card().ok().map(|it| it.signing_key)];
         let stays = next.cards().iter().any(|card| keys.contains(&Some(card.signing_key)));

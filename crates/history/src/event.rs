@@ -128,7 +128,7 @@ pub(crate) enum Event {
         how: Retry,
         version: Option<u32>,
     },
-    /// It has asked again for a draft's version, and got the receipt of this input, if any.
+    /// The bank has asked again for a draft's version, and got the receipt of this input, if any.
     Polled {
         night: usize,
         book: usize,
@@ -146,7 +146,7 @@ pub(crate) enum Event {
         book: usize,
         receipt: FilersEvidence,
     },
-    /// Its command failed for good. `closed` is the exit code of a book that came too late.
+    /// The filer's command failed for good. `closed` is the exit code of a book that came too late.
     FilerRefused {
         night: usize,
         filer: usize,
@@ -198,7 +198,7 @@ pub(crate) enum Event {
     Publishing {
         edition: Edition,
     },
-    /// Its command has said that this is in force, or else why it will not be.
+    /// The publisher's command has said that this is in force, or else why it will not be.
     Published {
         edition: Edition,
         refusal: Option<String>,
@@ -417,9 +417,9 @@ pub(crate) enum Vote {
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum TokenStep {
     Made,
-    /// It is about to be revoked or replaced.
+    /// The token is about to be revoked or replaced.
     Ending,
-    /// That has succeeded, and a backup of the tokens is back in place.
+    /// The token's ending has succeeded, and a backup of the tokens is back in place.
     Ended,
     Works,
     Refused,
@@ -565,7 +565,7 @@ pub(crate) struct Verdict {
 pub(crate) struct Epoch {
     pub release: u32,
     pub rulebook: String,
-    /// Its first version.
+    /// The release's first version.
     pub version: String,
     /// The oldest release whose clients it serves.
     pub clients_from: u32,

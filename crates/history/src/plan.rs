@@ -119,7 +119,7 @@ pub(crate) enum Job {
 }
 
 impl Job {
-    /// Its level, if it is the clearing job.
+    /// The job's level, if it is the clearing job.
     pub fn level(self) -> Option<Level> {
         match self {
             Self::Clearing(level) => Some(level),
@@ -128,7 +128,7 @@ impl Job {
         }
     }
 
-    /// Its program's text, unless it is the clearing job.
+    /// The text of the job's program, unless it is the clearing job.
     pub fn source(self) -> Option<&'static str> {
         match self {
             Self::Clearing(_) | Self::Register => None,
@@ -148,13 +148,13 @@ impl Job {
 pub(crate) const PRODUCTS: &str = include_str!("products.tw");
 /// A program that matches secret keys.
 pub(crate) const KEYS: &str = include_str!("keys.tw");
-/// Those programs' table of which each bank gets only its own rows.
+/// The table of those programs of which each bank gets only its own rows.
 pub(crate) const PRIVATE_TABLE: &str = "own";
 /// The program of every query.
 pub(crate) const QUERY: &str = include_str!("query.tw");
 /// How long a night is kept. No run lasts so long.
 pub(crate) const KEEP: &str = "7d";
-/// That of the series' books.
+/// The layout of the series' books.
 pub(crate) const SERIES_LAYOUT: &str = "currency=USD\ngross=1000..99000\n";
 /// Both get the nets. The first asks after each night, and the second only once all are over.
 pub(crate) const READERS: [&str; 2] = ["daily", "offline"];

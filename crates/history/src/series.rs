@@ -20,13 +20,13 @@ pub(crate) const PREFIX: &str = "series";
 pub(crate) const ROLLING: &str = "rolling";
 /// How many nights it reads.
 pub(crate) const READ: usize = 2;
-/// Its program.
+/// The program of the series that reads.
 pub(crate) const ROLLING_PROGRAM: &str = include_str!("rolling.tw");
 /// How long after its cut-off a night is kept.
 pub(crate) const KEEP_S: u64 = 240;
 /// How long before its cut-off a night is due.
 pub(crate) const LEAD_S: u64 = 60;
-/// Those of a draft and of its correction.
+/// The revisions of a draft and of its correction.
 pub(crate) const REVISIONS: [u64; 2] = [1, 2];
 /// The cells that are no marks.
 const CELLS: usize = 64;
@@ -137,7 +137,7 @@ impl Filing {
         CELLS + self.author.number(load) * REVISIONS.len() + self.revision as usize - 1
     }
 
-    /// Its figures, in whole units. None but others' marks is zero.
+    /// The filing's figures, in whole units. None but others' marks is zero.
     pub fn book(self, load: &Load) -> Vec<i128> {
         let mut rng = load.stream("series' book", &[self.cutoff as usize, self.mark(load)]);
         let mut figures = Vec::from_iter((0..CELLS).map(|_| rng.random_range(1..1000)));
@@ -165,7 +165,7 @@ pub(crate) fn cells(load: &Load) -> usize {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Edition {
     pub revision: u64,
-    /// It is a second one under its revision.
+    /// Whether the edition is a second one under its revision.
     pub is_rival: bool,
 }
 

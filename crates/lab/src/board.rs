@@ -39,9 +39,9 @@ pub(crate) struct Facts {
     pub setup: Digest,
     pub card: Option<Card>,
     pub founded: bool,
-    /// Its node was killed for good.
+    /// Whether the bank's node was killed for good.
     pub dead: bool,
-    /// Its node has really sent something false.
+    /// Whether the bank's node has really sent something false.
     pub lied: bool,
     /// Why its node says that nothing moves.
     pub stall: Option<String>,
@@ -73,7 +73,7 @@ pub(crate) struct NightFacts {
     pub abusers: BTreeSet<Party>,
     /// The seats of the filers that its node has struck or exposed.
     pub harmed: BTreeSet<(Harm, usize)>,
-    /// Its host's filers, if it is the first bank there.
+    /// The filers of the bank's host, if it is the first bank there.
     pub filers: FilersDone,
     /// The first and the last, of the time in which only filers were awaited.
     pub readings: Option<[Reading; 2]>,
@@ -94,7 +94,7 @@ pub(crate) type Wait = (Time, [Time; 4]);
 /// How far one host's filers have come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct FilersDone {
-    /// Those that the cut-off need no longer wait for.
+    /// The number of filers that the cut-off need no longer wait for.
     pub done: usize,
     /// Each honest one's. It is empty until all are done.
     pub waits: Vec<Wait>,

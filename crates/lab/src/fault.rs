@@ -14,11 +14,11 @@ pub enum When {
     /// The bank is about to approve.
     #[default]
     Start,
-    /// Its node works on stock.
+    /// The bank's node works on stock.
     Preprocessing,
-    /// Its node has a book, and no receipt for it.
+    /// The bank's node has a book, and no receipt for it.
     Submitting,
-    /// It holds the receipt of its final book.
+    /// The bank holds the receipt of its final book.
     Accepted,
     /// All banks hold theirs, and it has yet to call the cut-off.
     Cutoff,
@@ -71,9 +71,9 @@ pub struct Fault {
 pub enum Kind {
     /// The node is killed, and the rig leaves it down.
     Crashed,
-    /// It is killed, and started again.
+    /// The node is killed, and started again.
     Restarted(Restart),
-    /// It is paused, or its link gets worse for good.
+    /// The node is paused, or its link gets worse for good.
     Slow(Slowness),
     /// The bank files only now.
     Late,
@@ -84,7 +84,7 @@ pub enum Kind {
     },
     /// No packet gets to it or from it for so long.
     CutOff { down_s: f64 },
-    /// It is paused while its data folder is copied, for [`DiskState::Old`].
+    /// The node is paused while its data folder is copied, for [`DiskState::Old`].
     BackedUp,
 }
 
@@ -149,7 +149,7 @@ pub enum DiskState {
 pub struct Slowness {
     /// All of its threads stand still for so long.
     pub pause_s: f64,
-    /// Its packets take this much longer.
+    /// The node's packets take this much longer.
     pub extra_delay_ms: f64,
     /// The new rate of its uplink.
     #[serde(skip_serializing_if = "Option::is_none")]

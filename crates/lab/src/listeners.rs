@@ -39,7 +39,7 @@ pub(crate) fn config(run: &Run, place: &Place, folder: &Path) -> Result<FilersCo
 /// The listeners that this host's filers use in a night.
 pub(crate) struct Listeners {
     pub urls: Vec<(Party, String)>,
-    /// Their certificate.
+    /// The listeners' certificate.
     pub trusted: Vec<u8>,
 }
 

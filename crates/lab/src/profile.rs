@@ -23,7 +23,7 @@ pub(crate) enum Activity {
     Seal,
     Openings,
     Signatures,
-    /// It has its result.
+    /// The node has its result.
     Others,
     Down,
 }

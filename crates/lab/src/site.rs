@@ -79,9 +79,9 @@ pub(crate) struct Place {
     pub address: String,
     /// Where it would listen for filers, on loopback.
     pub filers: SocketAddr,
-    /// Its share of this host's cores.
+    /// The node's share of this host's cores.
     pub cores: usize,
-    /// Its ports on loopback.
+    /// The node's ports on loopback.
     _claim: Claim,
 }
 

@@ -7,14 +7,14 @@
 use crate::board::Time;
 use serde::{Deserialize, Serialize};
 
-/// It is longer than any rush.
+/// The time to a distant cut-off, which is longer than any rush.
 const DISTANT_S: u64 = 2 * 24 * 60 * 60;
 /// In this time every host hears of the skip, and an idle engine looks at its clock.
 const NOTICE_MS: Time = 3000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Timed {
-    /// That of the terms, in seconds since the Unix epoch.
+    /// The cut-off of the terms, in seconds since the Unix epoch.
     pub agreed_s: u64,
     /// How far the engines' clocks are ahead of the hosts'.
     pub skipped_ms: Time,

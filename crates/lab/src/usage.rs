@@ -20,7 +20,7 @@ pub struct Usage {
     pub(crate) kernel_s_by_thread: BTreeMap<String, f64>,
     /// The packets that its imitated link took and dropped, in all and once the night was 20 s old.
     pub(crate) traffic: [Traffic; 2],
-    /// Its most resident memory.
+    /// The node's peak resident memory.
     pub peak_memory_bytes: u64,
     /// The most that its data folder was seen to take.
     pub peak_disk_bytes: u64,

@@ -7,17 +7,17 @@ use tidewater_protocol::filers::{Entry, Form, Packet};
 /// How a filer cheats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cheat {
-    /// Its first figure is far past the bounds.
+    /// The filer's first figure is far past the bounds.
     OutOfRange,
     /// One figure is so much larger that its gross is this many units past the bound.
     OverBy(i128),
     /// These members' shares are bad.
     InconsistentDealing(PartySet),
-    /// It proves its book, and shares one that differs in a top digit.
+    /// The filer proves its book, and shares one that differs in a top digit.
     OtherBook,
-    /// Its proof is true, but some members cannot tell.
+    /// The filer's proof is true, but some members cannot tell.
     BadSlips {
-        /// Their slips are bad.
+        /// The members whose slips are bad.
         slips: PartySet,
         /// And these members' shares.
         shares: PartySet,

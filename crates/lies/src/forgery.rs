@@ -11,11 +11,11 @@ use tidewater_sharing::dealing::{self, Dealer, Dealing, Polynomials, Shape, Step
 /// What is wrong with a dealing, beside its figures.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Flaws {
-    /// These parties' shares are bad.
+    /// The parties whose shares are bad.
     pub shares: PartySet,
-    /// These parties' slips are.
+    /// The parties whose slips are bad.
     pub slips: PartySet,
-    /// It shares another book than it proves.
+    /// Whether the dealer shares another book than it proves.
     pub shares_another: bool,
 }
 

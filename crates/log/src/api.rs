@@ -125,7 +125,7 @@ pub enum Input {
     AwaitVote(Duration),
     /// The answer to a commit that asked for a snapshot. The log pauses while two are owed.
     Snapshot {
-        /// That commit's index.
+        /// The index of the commit that asked.
         index: u64,
         /// The application's state after it, the same at every honest party.
         state: Bytes,

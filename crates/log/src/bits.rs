@@ -28,7 +28,8 @@ impl Bits {
         self.0.iter().enumerate().flat_map(|(i, word)| ones(*word).map(move |bit| i * 64 + bit))
     }
 
-    /// Those of these indices that at least `threshold` of the sets hold. There must be that many.
+    /// The indices, among these, that at least `threshold` of the sets hold. There must be that
+    /// many.
     pub fn common_to(&self, threshold: usize, sets: &[&Self]) -> Self {
         let mut common = self.clone();
         for (i, word) in common.0.iter_mut().enumerate() {

@@ -19,7 +19,8 @@ pub struct DagPlace {
 
 pub struct DagNode {
     pub digest: Digest,
-    /// Its hints name exactly the parents that were not the first to arrive in their slot.
+    /// The block. Its hints name exactly the parents that were not the first to arrive in their
+    /// slot.
     pub stored: Hinted,
 }
 
@@ -55,7 +56,7 @@ pub enum Gap {
 
 /// A forked slot that a block points at without a hint.
 struct DoubtfulSlot {
-    /// Its place among the block's parents.
+    /// The slot's place among the block's parents.
     position: usize,
     author: Party,
     /// The digests of its blocks, in order of arrival.
@@ -326,7 +327,7 @@ impl Dag {
         Hinted { block: Block::clone(block), hints: firsts.chain(hints.clone()).collect() }
     }
 
-    /// Those of `authors` whose block in a round came after a quorum of the others'.
+    /// The parties in `authors` whose block in a round came after a quorum of the others'.
     pub fn tardy(&self, round: u64, authors: PartySet) -> Vec<u8> {
         let mut seen = PartySet::default();
         let mut tardy = Vec::new();

@@ -55,7 +55,7 @@ impl MissingParcel {
 struct ParcelSource {
     /// When it was sent each request that it has not answered.
     asked: VecDeque<Duration>,
-    /// Its requests since the last that it answered in time.
+    /// The requests to the peer since the last that it answered in time.
     strikes: u32,
 }
 

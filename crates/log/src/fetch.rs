@@ -116,7 +116,7 @@ pub(crate) struct Orphan {
 pub(crate) struct PullOutcome {
     pub added: bool,
     pub gaps: bool,
-    /// It held more forks than the peer may pass on before this time.
+    /// The time before which the peer may not pass on as many forks as the answer held.
     pub blocked_until: Option<Duration>,
 }
 

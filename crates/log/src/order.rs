@@ -76,7 +76,7 @@ pub struct OrderStep {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Ordered {
     authors: PartySet,
-    /// Those of them that would put the next snapshot off.
+    /// The authors that would put the next snapshot off.
     postponers: PartySet,
     /// Who has pledged each parcel that is not yet ordered.
     pledges: BTreeMap<Label, PartySet>,

@@ -58,7 +58,7 @@ pub struct Label {
 }
 
 impl Parcel {
-    /// Its name.
+    /// The parcel's name.
     pub fn label(&self) -> Label {
         let Self { author, sequence, ref votes } = *self;
         let weight = votes.iter().map(weight).sum::<usize>().max(LEAST_WEIGHT);

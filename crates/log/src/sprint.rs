@@ -97,7 +97,7 @@ struct StretchSource {
     shown: u64,
     /// One request at a time, so a silent peer is never asked again.
     owes: bool,
-    /// It rests until then, so that our requests stay within our share of its work.
+    /// The time until which the peer rests, so that our requests stay within our share of its work.
     not_before: Duration,
     /// Less is better: -1 after a whole stretch, and more for each that was late, short or had gaps.
     strikes: i32,

@@ -9,7 +9,7 @@ use tidewater_base::{Digest, Disk, Raw, Table, codec};
 
 /// The snapshot on which the stored blocks rest.
 pub const SNAPSHOT: Table<Digest, Vouched> = Table::public("log/snapshot", 1);
-/// That snapshot's chunks, by their digests.
+/// The chunks of the stored snapshot, by their digests.
 pub const CHUNKS: Table<(Digest, Digest), Raw> = Table::public("log/chunk", 1);
 pub const STUMPS: Table<Digest, Stumps> = Table::public("log/stumps", 1);
 /// The parcels that this party has pledged or delivered, by their digests.

@@ -54,7 +54,7 @@ pub enum Message {
     Parcel(Parcel),
     /// A request for parcels that the sender has seen ordered.
     WantParcels(Vec<Label>),
-    /// Those of them that the sender has.
+    /// The requested parcels that the sender has.
     Parcels(Vec<Parcel>),
     /// The sender made this snapshot.
     Vouch(Vouch),

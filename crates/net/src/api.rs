@@ -88,7 +88,7 @@ pub type ProxyCredentials = Arc<dyn Fn() -> Result<Zeroizing<String>, String> + 
 /// An HTTP proxy through which every tunnel is dialled.
 #[derive(Clone)]
 pub struct Proxy {
-    /// Its `host:port`.
+    /// The proxy's `host:port`.
     pub address: String,
     /// For Basic authentication.
     pub credentials: Option<ProxyCredentials>,
@@ -119,9 +119,9 @@ pub const NO_ADDRESS: &str = "none";
 /// A node to dial.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Member {
-    /// Its bank's name.
+    /// The name of the node's bank.
     pub name: String,
-    /// Its `host:port`, for both UDP and TCP.
+    /// The node's `host:port`, for both UDP and TCP.
     pub address: String,
     /// The key that it is known by.
     pub link_key: PublicKey,
@@ -153,7 +153,7 @@ impl Membership {
 
 /// Another node that may answer this one's dials in a member's place.
 pub struct StandIn {
-    /// That member.
+    /// The member in whose place it answers.
     pub party: Party,
     /// The node that stands in.
     pub member: Member,
@@ -264,7 +264,7 @@ pub struct PeerStatus {
     pub release: Option<String>,
     /// QUIC packets sent on the current link.
     pub packets_sent: u64,
-    /// Those of them that parity did not repair in time.
+    /// The packets sent that parity did not repair in time.
     pub packets_lost: u64,
     /// The rate that the current link and the uplink allow, in Mbit/s.
     pub mbit_s: f64,
@@ -281,7 +281,7 @@ pub struct PeerStatus {
 /// Why there is no link to a party.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LinkError {
-    /// Its address is malformed or its host name is unknown.
+    /// The party's address is malformed or its host name is unknown.
     #[error("its address does not resolve: {0}")]
     Unresolved(String),
     /// Nothing answers.
@@ -293,13 +293,13 @@ pub enum LinkError {
     /// Another node answers at its address.
     #[error("the node at its address does not hold its link key")]
     WrongKey,
-    /// It belongs to another consortium, or has not yet taken up this roster.
+    /// The party belongs to another consortium, or has not yet taken up this roster.
     #[error("the node at its address has another roster")]
     WrongRoster,
-    /// It runs a release with other rules.
+    /// The party runs a release with other rules.
     #[error("the node at its address follows other rules: all members must run the same release")]
     WrongRules,
-    /// It did not take what we sent, and the queue for it reached its cap.
+    /// The party did not take what we sent, and the queue for it reached its cap.
     #[error("it fell too far behind, so the link was reset")]
     Overflow,
     /// Any other end of a connection.

@@ -54,7 +54,7 @@ pub struct Conditions {
 pub struct Traffic {
     /// All that entered.
     pub packets: u64,
-    /// Those that were lost by chance, to a full queue or to a cut-off.
+    /// The packets that were lost by chance, to a full queue or to a cut-off.
     pub dropped: u64,
 }
 

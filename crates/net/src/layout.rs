@@ -7,8 +7,9 @@ use std::ops::Range;
 /// few packets cannot have. A lane gets its window from several streams instead.
 pub(crate) const STREAM_WINDOW: usize = 2 * MAX_MESSAGE + 1024;
 
-/// This many wide lanes may have their windows full, and leave room for the log. Lanes send in turn,
-/// so more fill up only while the receiver handles nothing, and it needs no message to go on.
+/// The number of wide lanes that may have their windows full, and leave room for the log. Lanes
+/// send in turn, so more fill up only while the receiver handles nothing, and it needs no message
+/// to go on.
 const FULL_LANES: usize = 2;
 
 /// The most memory that one peer in a roster of `n` can fill with what it sends.

@@ -12,7 +12,7 @@ pub(crate) struct Links {
     links: Vec<Option<Box<Link>>>,
     /// Each connection's next timer, as of the last [`Self::settle`].
     timeouts: Vec<Option<Instant>>,
-    /// Those that were borrowed for writing or still have work, in ascending order.
+    /// The connections that were borrowed for writing or still have work, in ascending order.
     busy: Vec<usize>,
 }
 

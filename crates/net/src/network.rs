@@ -43,7 +43,8 @@ struct OpenPort {
     has_udp: bool,
     tunnels: Arc<Tunnels>,
     joinings: AtomicU64,
-    /// Its sender is dropped once the socket is closed.
+    /// A channel that tells when the port has closed. Its sender is dropped once the socket is
+    /// closed.
     running: watch::Receiver<()>,
 }
 
@@ -247,7 +248,7 @@ impl Network {
         self.0.gauges.get(party).map_or(0, PeerGauges::backlog)
     }
 
-    /// Those of them that are in one lane.
+    /// The bytes queued for a party in one lane that have not yet been sent once.
     pub fn backlog_in(&self, party: Party, lane: Lane) -> usize {
         self.0.gauges.get(party).map_or(0, |peer| peer.queued[lane as usize].bytes())
     }

@@ -60,7 +60,7 @@ struct Exchange {
 pub(crate) struct Notices {
     posted: Option<Posted>,
     exchanges: BTreeMap<usize, Exchange>,
-    /// Those that have called for an unknown roster since one of them was last asked.
+    /// The addresses that have called for an unknown roster since one of them was last asked.
     refused: BTreeSet<SocketAddr>,
 }
 

@@ -15,8 +15,8 @@ const SETUP: Duration = Duration::from_secs(20);
 pub(crate) struct Patience(pub u8);
 
 impl Patience {
-    /// That of the nth dial since a link was last up, from 1. Dials go to so many addresses in turn, and are
-    /// counted for each, or of two addresses one would get all the odd ones.
+    /// The patience of the nth dial since a link was last up, from 1. Dials go to so many addresses
+    /// in turn, and are counted for each, or of two addresses one would get all the odd ones.
     pub fn of_dial(nth: u32, addresses: usize) -> Self {
         Self(nth.div_ceil(addresses as u32).max(1).trailing_zeros() as u8)
     }

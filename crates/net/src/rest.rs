@@ -11,7 +11,7 @@ const MAX_NAP: Duration = Duration::from_millis(3);
 /// While only the log runs, naps are this many times as long. They stay under the lag that a
 /// receiver reports, and a command or a timer ends them.
 const CALM_NAPS: f64 = 2.4;
-/// That is so once there has been no other traffic for this long.
+/// The time without other traffic after which only the log is held to run.
 const CALM: Duration = Duration::from_millis(200);
 const NAPS_PER_GRID_STEP: u32 = 8;
 /// A wait that ends within this found its work ready.
@@ -19,7 +19,7 @@ const AT_ONCE: Duration = Duration::from_micros(200);
 /// A nap that gathers nothing costs a second wake-up. For work that comes at random, naps pay once
 /// this share of them would gather some: 1 − 1/e, at which a nap gathers one piece on average.
 const BREAK_EVEN: f64 = 0.63;
-/// That share is averaged over about this many waits.
+/// The share of naps that would gather some work is averaged over about this many waits.
 const MEMORY: f64 = 8.0;
 
 #[derive(Default)]

@@ -45,10 +45,10 @@ pub(crate) struct HeldToken {
 /// The holder of a valid token.
 #[derive(Clone)]
 pub(crate) enum TokenHolder {
-    /// It is the node's own user, on the owner's socket, and may do anything.
+    /// The node's own user, on the owner's socket, who may do anything.
     Owner,
     Named(HeldToken),
-    /// It has a token that is on the disk, and that the node has yet to see in the ledger.
+    /// The holder of a token that is on the disk, and that the node has yet to see in the ledger.
     Unconfirmed(HeldToken),
 }
 
@@ -110,7 +110,7 @@ pub(crate) struct Authorization {
     /// What holds it back, if it needs more persons than one.
     gate: Option<Arc<Gate>>,
     admit: Arc<dyn Fn() -> Result<(), Problem> + Send + Sync>,
-    /// Its number among the changes, once it is about to make one.
+    /// The request's number among the changes, once it is about to make one.
     number: OnceLock<u64>,
     /// Whether it was still admitted then. If so it runs to its end, and is not left half done.
     exercised: OnceLock<()>,

@@ -30,11 +30,12 @@ pub enum Error {
 /// Why a node ended without a failure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
-    /// It was asked to stop.
+    /// The node was asked to stop.
     Stopped,
-    /// It was asked to stop, after the consortium had handed over to a roster without this bank.
+    /// The node was asked to stop, after the consortium had handed over to a roster without this
+    /// bank.
     Removed,
-    /// It has given its folder to this release, whose binary is to run now.
+    /// The node has given its folder to this release, whose binary is to run now.
     Upgraded(u32),
 }
 

@@ -14,7 +14,7 @@ pub(crate) enum Fate {
     Waiting,
     /// The bank has approved it again under this name.
     Rerun(String),
-    /// It or its rerun has a result, or the bank has cancelled it. Its figures are erased.
+    /// The session or its rerun has a result, or the bank has cancelled it. Its figures are erased.
     Settled,
 }
 

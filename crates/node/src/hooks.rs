@@ -28,7 +28,7 @@ pub struct Hooks {
     pub log_filter: Option<LogFilterFactory>,
     /// Makes it pass for another release.
     pub release: Option<Release>,
-    /// Its engine's limits. Every member must be given the same.
+    /// The limits of the node's engine. Every member must be given the same.
     pub limits: tidewater_protocol::Limits,
 }
 

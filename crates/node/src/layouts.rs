@@ -28,9 +28,9 @@ pub(crate) const NAME: &str = "the layout";
 pub(crate) enum Age {
     /// No bank has an order for its prefix.
     New,
-    /// Its first order is of this epoch, and so has named a currency.
+    /// The series' first order is of this epoch, and so has named a currency.
     Young,
-    /// It may be from before terms named one.
+    /// The series may be from before terms named one.
     Old,
 }
 

@@ -33,7 +33,7 @@ impl Loaded {
             && self.me.is_some_and(|me| lacks_pads(outcome.statuses.get(me), certificate, me))
     }
 
-    /// It as a clearing night, if it is one.
+    /// The result as a clearing night, if it is one.
     pub fn night(&self) -> Option<Night<'_>> {
         Night::new(&self.record.proposal.job, &self.record.outcome, &self.banks)
     }
@@ -58,7 +58,7 @@ pub(crate) struct LastRead {
 /// What the readers of results share.
 #[derive(Default)]
 pub(crate) struct Recent {
-    /// Its lock lets only one result be decoded at a time.
+    /// The result that was read last. Its lock lets only one result be decoded at a time.
     pub result: Mutex<Option<LastRead>>,
     /// Held while a report is worked out.
     pub reporting: Mutex<()>,

@@ -30,7 +30,7 @@ pub(crate) struct Spool {
 
 #[derive(Default)]
 struct Contents {
-    /// Those of whole files.
+    /// The bytes of whole files.
     bytes: u64,
     next_number: u64,
     /// The digest of each whole upload's book, with its file's number.
@@ -41,7 +41,7 @@ struct Contents {
 struct UploadFile {
     spool: Arc<Spool>,
     number: u64,
-    /// Its book's digest and its length, once it is whole.
+    /// The digest of the upload's book, and the file's length, once it is whole.
     whole: Option<(Digest, u64)>,
     /// Whether the file outlasts this, as it must when the node stops.
     is_kept: AtomicBool,

@@ -64,7 +64,7 @@ struct Token {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Holding {
     person: Option<String>,
-    /// That of the client certificate which it needs.
+    /// The subject of the client certificate which the token needs.
     subject: Option<String>,
     expiry: Option<Expiry>,
 }

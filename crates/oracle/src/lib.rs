@@ -38,7 +38,7 @@ pub struct Column {
     pub table: &'static str,
     /// Its heading.
     pub name: &'static str,
-    /// Its values count units of 10^-places.
+    /// The number of decimal places: the values count units of 10^-places.
     pub places: u32,
     /// One for each row. `None` is suppressed.
     pub values: Vec<Option<i128>>,

@@ -8,13 +8,13 @@ use crate::circuit::{Class, Node, NodeId, Op};
 use crate::precision::require;
 use serde::Serialize;
 
-/// That some products add up to a result, entry by entry.
+/// A claim that some products add up to a result, entry by entry.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub(crate) struct Claim {
     pub len: usize,
     /// Pairs of factors. A pair that is several times as long as the claim is that many products.
     pub products: Vec<[NodeId; 2]>,
-    /// It may be a single number.
+    /// The sum of the products. It may be a single number.
     pub result: NodeId,
     /// The arrays that a bank could choose freely but for this claim.
     pub pins: Vec<NodeId>,

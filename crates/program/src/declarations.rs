@@ -42,7 +42,7 @@ pub struct Declarations {
     pub reader_outputs: Vec<OutputDeclaration>,
     /// For how long it keeps arrays, if it does.
     pub keep_seconds: Option<u64>,
-    /// Those arrays.
+    /// The arrays that the program keeps.
     pub keeps: Vec<ArrayDeclaration>,
     /// What it reads of earlier nights.
     pub kept: Vec<KeptDeclaration>,
@@ -148,7 +148,7 @@ impl Declarations {
 pub struct AxisDeclaration {
     /// Its name.
     pub name: String,
-    /// Its length if the source fixes one. It then has no labels, and positions count from 0.
+    /// The axis's length if the source fixes one. It then has no labels, and positions count from 0.
     pub len: Option<usize>,
     /// An earlier axis whose labels or length it takes.
     pub like: Option<String>,
@@ -172,7 +172,7 @@ pub struct MapDeclaration {
 pub struct ArrayDeclaration {
     /// Its name.
     pub name: String,
-    /// Its axes, outermost first. A single number has none.
+    /// The array's axes, outermost first. A single number has none.
     pub axes: Vec<String>,
     /// The number of decimal places.
     pub scale: u32,
@@ -181,9 +181,9 @@ pub struct ArrayDeclaration {
 /// An array that earlier nights have kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeptDeclaration {
-    /// Its name in those nights, and its shape here.
+    /// The array's name in those nights, and its shape here.
     pub array: ArrayDeclaration,
-    /// Its name here, if that is another.
+    /// The array's name here, if that is another.
     pub alias: Option<String>,
 }
 
@@ -221,7 +221,7 @@ pub struct RowRules {
 /// An array that the program reveals.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutputDeclaration {
-    /// Its name and shape.
+    /// The array's name and shape.
     pub array: ArrayDeclaration,
     /// Whether each bank learns only its own row.
     pub private: bool,

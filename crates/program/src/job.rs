@@ -18,7 +18,7 @@ pub struct Cost {
     pub layers: u64,
     /// The elements opened.
     pub opened: u64,
-    /// Their bytes.
+    /// The bytes of the elements opened.
     pub opened_bytes: u64,
 }
 

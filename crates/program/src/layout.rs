@@ -37,7 +37,8 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    /// This also settles the precision of each bank's nodes, once the joint nodes have theirs.
+    /// The layout of a circuit for one author. This also settles the precision of each bank's
+    /// nodes, once the joint nodes have theirs.
     pub fn of(circuit: &mut Circuit, author: Author) -> Result<Self, Error> {
         let nodes = &circuit.nodes;
         let joint = reach(nodes, circuit.revealed(), |node| node.op.gathered().is_some());

@@ -23,7 +23,8 @@ pub(crate) struct Origin {
     pub kept: bool,
     /// The axes along which a bank's own figure is only repeated, as [bits](Origin::bit).
     pub spread: u64,
-    /// Those along which it was then compared or otherwise bent, as into the bins of a histogram.
+    /// The axes along which that figure was then compared or otherwise bent, as into the bins of a
+    /// histogram.
     pub bins: u64,
     /// What the entries can be if only one bank has any figure but zero, where that is known. For a
     /// value with a row from each bank, it is about the other banks' rows.
@@ -44,9 +45,9 @@ pub(crate) struct Origin {
 /// How much one entry of a value can say, from the least to the most.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Grain {
-    /// It is 0 or 1, or else 0 or a key's number.
+    /// The entry is 0 or 1, or else 0 or a key's number.
     Flag,
-    /// It counts a few flags.
+    /// The entry counts a few flags.
     Count,
     #[default]
     Amount,

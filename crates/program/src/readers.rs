@@ -25,7 +25,7 @@ pub struct ReaderKey {
 }
 
 impl ReaderKey {
-    /// That of these secrets.
+    /// The reader's key for these secrets.
     pub fn of(secrets: &Secrets) -> Self {
         Self::with_exchange(secrets, secrets.card("", "").exchange_key)
     }
@@ -78,7 +78,7 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Those of a job.
+    /// The readers of a job.
     pub fn all_of(job: &Job) -> impl Iterator<Item = Self> {
         job.axes.get(READER_AXIS).into_iter().flatten().filter_map(|label| Self::from_label(label))
     }
@@ -157,7 +157,7 @@ struct Placed {
 }
 
 impl PartLayout {
-    /// That of each reader that has outputs of its own.
+    /// The layout of the part of each reader that has outputs of its own.
     pub(crate) fn all_of(
         circuit: &Circuit,
         declared: &Declarations,

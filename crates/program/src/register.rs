@@ -17,7 +17,7 @@ pub struct Filer {
 }
 
 impl Filer {
-    /// Those in a job's register, in order. A job without one has none.
+    /// The filers in a job's register, in order. A job without one has none.
     pub fn all_of(job: &Job) -> impl Iterator<Item = Self> {
         job.axes.get(FILER_AXIS).into_iter().flatten().filter_map(|label| Self::from_label(label))
     }

@@ -35,11 +35,12 @@ impl Offer {
 /// How far a book's sender is trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Sender {
-    /// It may not know the bank's books, so no answer to it depends on the figures of another's.
+    /// A sender that may not know the bank's books, so no answer to it depends on the figures of
+    /// another's.
     Blind,
-    /// It may read them.
+    /// A sender that may read the bank's books.
     Reader,
-    /// It owns the node. A session's last dealings are kept for it.
+    /// The node's owner. A session's last dealings are kept for it.
     Owner,
 }
 
@@ -50,7 +51,7 @@ pub struct Taken {
     pub session: String,
     /// The revision that stands.
     pub revision: Revision,
-    /// Its receipt, if it has one.
+    /// That revision's receipt, if it has one.
     pub receipt: Option<Receipt>,
     /// Whether the session still takes corrections.
     pub is_open: bool,
@@ -85,11 +86,11 @@ pub enum BookNight {
     Unseen,
     /// An earlier roster sealed it, and this party lacks the result.
     RanEarlier,
-    /// It has no result yet, and may not even have opened.
+    /// The session has no result yet, and may not even have opened.
     Running,
     /// This party has its result.
     Certified,
-    /// It ended before its seal.
+    /// The session ended before its seal.
     Cancelled,
     /// A quorum abandoned it.
     Abandoned,
@@ -170,13 +171,13 @@ pub struct CountedBook {
     pub input: Digest,
     /// The version of its submission, if this disk has that.
     pub version: Option<u32>,
-    /// Its revision, unless only the certificate is left of it.
+    /// The book's revision, unless only the certificate is left of it.
     pub revision: Option<Revision>,
     /// The digest of its label, likewise.
     pub label: Option<Digest>,
     /// Whether this disk has what tells its figures from others.
     pub is_comparable: bool,
-    /// Its receipt, once that is here.
+    /// The book's receipt, once that is here.
     pub receipt: Option<Receipt>,
 }
 
@@ -200,9 +201,9 @@ pub struct OwnSubmission {
 #[serde(rename_all = "kebab-case", tag = "state")]
 #[expect(clippy::large_enum_variant, reason = "most have a receipt, and a session has few")]
 pub enum Submission {
-    /// It is being dealt.
+    /// The submission is being dealt.
     Dealing,
-    /// It was accepted. It counts unless a higher revision was accepted too.
+    /// The submission was accepted. It counts unless a higher revision was accepted too.
     Accepted {
         /// The proof of that.
         receipt: Receipt,
@@ -213,8 +214,9 @@ pub enum Submission {
     Late,
     /// The bank left its terms, or withdrew its approval, before it got a receipt.
     Withdrawn,
-    /// Its roster ended, or its figures were lost, before it got a receipt.
+    /// The submission's roster ended, or its figures were lost, before it got a receipt.
     Interrupted,
-    /// Its roster ended before it got a receipt, but the result's certificate names it.
+    /// The submission's roster ended before it got a receipt, but the result's certificate names
+    /// it.
     Certified,
 }

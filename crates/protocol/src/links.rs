@@ -12,13 +12,15 @@ pub const TOLERATED_SKEW_MS: u64 = 60_000;
 pub enum Urgency {
     /// A round of the protocol waits for it.
     Prompt,
-    /// It is part of this bank's own book, which nobody else can file.
+    /// The answer is part of this bank's own book, which nobody else can file.
     Filing,
     /// Anything else that is large.
     Bulk,
-    /// It is part of a lot's dealing. That starts new work, so it yields to what ends older lots.
+    /// The answer is part of a lot's dealing. That starts new work, so it yields to what ends older
+    /// lots.
     Dealing,
-    /// It is part of a filer's book. However many there are, they take at most a fifth of the link from the stock.
+    /// The answer is part of a filer's book. However many there are, they take at most a fifth of
+    /// the link from the stock.
     Carried,
 }
 

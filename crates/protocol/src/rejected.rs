@@ -8,25 +8,25 @@ use serde::{Deserialize, Serialize};
 )]
 #[serde(rename_all = "kebab-case")]
 pub enum Rejected {
-    /// Its bytes are no vote.
+    /// The bytes are no vote.
     #[error("it does not decode")]
     Undecodable,
-    /// Its session is over, or never opened.
+    /// The vote's session is over, or never opened.
     #[error("its session is not open")]
     NoSession,
-    /// Its dealing is gone, or never was.
+    /// The vote's dealing is gone, or never was.
     #[error("its dealing is not live")]
     NoDealing,
-    /// Its blob is gone, or never was.
+    /// The vote's blob is gone, or never was.
     #[error("its blob is not live")]
     NoBlob,
-    /// Its lot is gone, or never was.
+    /// The vote's lot is gone, or never was.
     #[error("its lot is not live")]
     NoLot,
-    /// Its complaint is settled, or was never made.
+    /// The vote's complaint is settled, or was never made.
     #[error("its complaint is not open")]
     NoComplaint,
-    /// Its attempt has been replaced, or has moved on.
+    /// The vote's attempt has been replaced, or has moved on.
     #[error("its attempt has moved on")]
     StaleAttempt,
     /// What it votes on has not reached this step, or has passed it.
@@ -38,10 +38,10 @@ pub enum Rejected {
     /// Only another party may cast it.
     #[error("it is another member's to cast")]
     WrongAuthor,
-    /// Its author is a convicted dealer or a false complainer.
+    /// The vote's author is a convicted dealer or a false complainer.
     #[error("its author was proven to lie")]
     Discredited,
-    /// Its author has used up its ration of such votes.
+    /// The vote's author has used up its ration of such votes.
     #[error("its author has cast too many of its kind")]
     Rationed,
     /// A length, a party or a proof in it is wrong.
@@ -50,7 +50,7 @@ pub enum Rejected {
     /// A session of this name has opened before.
     #[error("its session's name is taken")]
     NameTaken,
-    /// Its author has as many orders, or tokens, as a bank may.
+    /// The vote's author has as many orders, or tokens, as a bank may.
     #[error("its author has too many of its kind in force")]
     Full,
 }

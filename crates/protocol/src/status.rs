@@ -19,8 +19,8 @@ use tidewater_program::Demand;
 pub struct Status {
     /// The log has confirmed that this node is current, so it votes and answers.
     pub active: bool,
-    /// It is active, and holds every result, input share and fragment that it should. After a
-    /// restore, the sessions that were sealed by then have their verdicts.
+    /// Whether this node is active, and holds every result, input share and fragment that it
+    /// should. After a restore, the sessions that were sealed by then have their verdicts.
     pub caught_up: bool,
     /// What it has yet to get. This is empty exactly if it is caught up.
     pub lacks: Vec<Lack>,
@@ -30,7 +30,7 @@ pub struct Status {
     pub resting: usize,
     /// The names of the delivered sessions, in delivery order.
     pub delivered: std::sync::Arc<Vec<String>>,
-    /// Those of them that still await their annexes.
+    /// The delivered sessions that still await their annexes.
     pub annexes: Vec<AnnexStatus>,
     /// The nights that keep arrays, from their opening until they are forgotten, oldest first.
     pub kept: Vec<KeptStatus>,
@@ -155,7 +155,8 @@ pub struct KeptStatus {
     pub proposal: Digest,
     /// The cut-off of its terms.
     pub cutoff: Cutoff,
-    /// That cut-off, or if it is manual the time of its result, in seconds since the Unix epoch.
+    /// The night's cut-off, or if it is manual the time of its result, in seconds since the Unix
+    /// epoch.
     pub time: Option<u64>,
     /// The digest of its [description](crate::kept::store::DESCRIPTIONS).
     pub description: Digest,
@@ -181,11 +182,12 @@ pub struct KeptStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum KeptPhase {
-    /// It has yet to compute or save them.
+    /// The night has yet to compute or save its arrays.
     Awaited,
-    /// They are from before an upgrade or a change of keys, and their readers wait until they are folded.
+    /// The arrays are from before an upgrade or a change of keys, and their readers wait until they
+    /// are folded.
     Crossing,
-    /// They can be read.
+    /// The arrays can be read.
     Kept,
 }
 
@@ -212,17 +214,17 @@ pub enum Missing {
     Results,
     /// An outcome that it may have reported or signed before it started, or the end of its poll for one.
     Verdict,
-    /// Its shares of inputs.
+    /// The party's shares of inputs.
     InputShares,
-    /// Its shares of the dealings that stock is made from.
+    /// The party's shares of the dealings that stock is made from.
     StockShares,
-    /// Its shares of filers' books, or of their total.
+    /// The party's shares of filers' books, or of their total.
     FilersShares,
     /// Fragments of blobs that it vouched for.
     Fragments,
     /// The records that members hold for each other.
     Records,
-    /// Its shares of a kept night.
+    /// The party's shares of a kept night.
     KeptShares,
     /// The disk for a kept night that it has vouched for.
     DiskForKept,
@@ -246,9 +248,9 @@ impl Lack {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Phase {
-    /// It awaits a quorum of approvals.
+    /// The session awaits a quorum of approvals.
     Approving,
-    /// It takes inputs, and makes stock.
+    /// The session takes inputs, and makes stock.
     Open,
     /// The contributors are fixed, and the program runs.
     Evaluating,
@@ -301,7 +303,7 @@ pub struct SessionStatus {
     pub cancelling: Vec<Party>,
     /// The members whose votes to abandon it stand.
     pub abandoning: Vec<Party>,
-    /// Its filers, if it has a register.
+    /// The session's filers, if it has a register.
     pub filers: Option<FilerCounts>,
 }
 
@@ -319,7 +321,7 @@ pub struct FilerCounts {
 /// A proposal that awaits a quorum of approvals.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Unopened {
-    /// Its session's name.
+    /// The name of the proposal's session.
     pub name: String,
     /// Its digest.
     pub proposal: Digest,
@@ -348,15 +350,15 @@ pub enum Offence {
     BadDealing,
     /// The ledger rejected its complaint.
     FalseComplaint,
-    /// It sent a share that 2t+1 others contradict.
+    /// The party sent a share that 2t+1 others contradict.
     WrongShare,
     /// The audit of one of this node's slices showed its answer to be wrong.
     BadPreprocessing,
-    /// It signed a result other than the certified one.
+    /// The party signed a result other than the certified one.
     WrongOutput,
-    /// It served data that does not match the digest or signature that it must match.
+    /// The party served data that does not match the digest or signature that it must match.
     WrongData,
-    /// Its input failed its proof of range.
+    /// The party's input failed its proof of range.
     OutOfRange,
 }
 

@@ -33,20 +33,20 @@ pub(crate) struct Breach {
 
 /// The night before.
 pub struct Before<'a> {
-    /// Its session's name.
+    /// The name of that night's session.
     pub name: &'a str,
-    /// Its result.
+    /// That night's result.
     pub night: &'a Night<'a>,
     /// What its own [`Comparison`] left unconfirmed.
     pub unconfirmed: &'a [Sighting],
 }
 
-/// Those that counted on an earlier night, and do not now.
+/// The banks and filers that counted on an earlier night, and do not now.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Absence {
-    /// That night.
+    /// The earlier night's name.
     pub night: String,
-    /// They.
+    /// The banks and filers that are missing.
     pub who: Contributors,
 }
 
@@ -58,7 +58,7 @@ pub struct Comparison {
     pub lines: Vec<Line>,
     /// Who is missing since the night before, and since each night whose breaches are still unconfirmed.
     pub absences: Vec<Absence>,
-    /// Those that count now, and did not on the night before.
+    /// The banks and filers that count now, and did not on the night before.
     pub joined: Contributors,
     /// For each night on which breaches that are now cured last showed, their places in `lines`.
     pub cures: Vec<(String, Vec<u32>)>,
@@ -71,7 +71,7 @@ pub struct Comparison {
 pub struct Recollection {
     /// The night before, if it is known how the breaches have changed since.
     pub previous: Option<String>,
-    /// Those changes, as an earlier release gave them.
+    /// The changes of the breaches, as an earlier release gave them.
     pub(crate) changes: Vec<(Breach, Change)>,
     pub(crate) absences: Vec<Absence>,
     pub(crate) joined: Contributors,
@@ -129,7 +129,7 @@ impl Comparison {
 }
 
 impl Night<'_> {
-    /// Its lines, each with its change.
+    /// The night's lines, each with its change.
     pub fn compare(&self, before: Option<&Before>) -> Comparison {
         self.compare_with(before, before.map_or(&[], |before| before.unconfirmed))
     }
@@ -161,7 +161,8 @@ impl Night<'_> {
         Comparison { lines, absences: known.absences, joined: known.joined, ..comparison }.trimmed()
     }
 
-    /// Its lines with known changes. `amend` gets each change with its level, and whether its line is a breach.
+    /// The night's lines with known changes. `amend` gets each change with its level, and whether
+    /// its line is a breach.
     fn lines_with(
         &self,
         changes: &[(Breach, Change)],

@@ -126,7 +126,7 @@ impl Line {
         "net_hidden",
     ];
 
-    /// It as a row of a file.
+    /// The line as a row of a file.
     pub fn fields(&self) -> [Field<'_>; 12] {
         let number =
             |value: Option<i128>, scale| value.map_or(Field::Blank, |v| Field::Number(v, scale));

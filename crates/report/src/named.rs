@@ -17,7 +17,7 @@ pub(crate) struct Named {
 }
 
 impl Named {
-    /// These and some more. A name that is here keeps its amount.
+    /// A copy with these amounts and some more. A name that is here keeps its amount.
     pub fn with<'a>(&self, more: impl IntoIterator<Item = (&'a str, i128)>) -> Self {
         let mut all = Vec::from_iter(self.iter());
         more.into_iter().for_each(|one| all.push(one));

@@ -67,7 +67,7 @@ impl Contributors {
         self.banks.is_empty() && self.filers.is_empty()
     }
 
-    /// Those of them that are not among the others.
+    /// The contributors here that are not among the others.
     pub fn without(&self, others: &Self) -> Self {
         let without = |own: &[String], others: &[String]| {
             let others = HashSet::from_iter(others);
@@ -106,14 +106,14 @@ impl<'a> Night<'a> {
         })
     }
 
-    /// Those that could have filed.
+    /// The banks and filers that could have filed.
     pub fn invited(&self) -> Contributors {
         let register = self.outcome.seats().map(|_| Register::of(self.job).0).unwrap_or_default();
         let filers = register.into_iter().map(|filer| filer.name).collect();
         Contributors { banks: self.banks.to_vec(), filers }
     }
 
-    /// Those whose books count.
+    /// The banks and filers whose books count.
     pub fn counted(&self) -> Contributors {
         let Contributors { banks, filers } = self.invited();
         let banks = banks.into_iter().zip(&self.outcome.statuses);

@@ -11,14 +11,14 @@ const MANY_LOOKUPS: usize = 20_000;
 /// Positions in cents, by name. They are as secret as a book.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Positions {
-    /// Those of the groups and those of the cells.
+    /// The positions in the groups, and those in the cells.
     known: [Named; 2],
     /// Whether they are the whole book's, so that any other is zero.
     is_whole: bool,
 }
 
 impl Positions {
-    /// Those of a book that was filed for this night.
+    /// The positions in a book that was filed for this night.
     pub fn of_book(night: &Night, book: &[i128]) -> Self {
         let groups = by_group(night.labels(Level::Group).len(), night.group_of, book);
         let mut positions = Self { is_whole: true, ..Self::default() };

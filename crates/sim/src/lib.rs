@@ -80,7 +80,7 @@ pub fn set(parties: impl IntoIterator<Item = tidewater_base::Party>) -> tidewate
     parties.into_iter().collect()
 }
 
-/// This many milliseconds.
+/// A duration of this many milliseconds.
 pub const fn ms(count: u64) -> std::time::Duration {
     std::time::Duration::from_millis(count)
 }

@@ -39,9 +39,9 @@ pub enum Moment {
 pub enum Loss {
     /// Nothing.
     Empty,
-    /// Its last backup.
+    /// The party's last backup.
     Old,
-    /// Its last backup of this disk, as when a copy is taken while it runs.
+    /// The party's last backup of this disk, as when a copy is taken while it runs.
     Torn(Machine),
 }
 
@@ -70,24 +70,24 @@ pub(crate) struct Node {
     pub identity: Identity,
     pub disks: [MemoryDisk; 2],
     pub backup: [MemoryDisk; 2],
-    /// It is lost and restored with the engine's disk.
+    /// The node's spool, which is lost and restored with the engine's disk.
     pub spool: Spool,
     spool_backup: Vec<Upload>,
     pub orders: OrderShelf,
     pub process: Option<Process>,
     /// The crashes that no restart has yet answered. Plots may overlap.
     pub outages: u32,
-    /// It is to crash in the next turn of this machine that writes.
+    /// A crash that is to come in the next turn of this machine that writes.
     pub armed: Option<(Machine, Moment)>,
-    /// It has lost a disk, and has not reported that it is caught up since.
+    /// Whether the node has lost a disk, and has not reported that it is caught up since.
     pub recovering: bool,
-    /// It has lost one at any time.
+    /// Whether the node has lost a disk at any time.
     pub has_lost_disk: bool,
     /// Why its engine last stopped itself.
     pub halted: Option<Halt>,
-    /// Its engine has the wrong secrets.
+    /// Whether the node's engine has the wrong secrets.
     pub faulty: bool,
-    /// Its uplink, if that is thin.
+    /// The node's uplink, if that is thin.
     pub uplink: Option<Uplink>,
     /// The least time from a reason for a turn of its engine to that turn, if its machine is overloaded.
     pub drag: Duration,

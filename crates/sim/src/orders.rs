@@ -77,7 +77,7 @@ pub struct Ordered {
 /// A node's part in its bank's orders.
 #[derive(Default)]
 pub(crate) struct OrderShelf {
-    /// They are lost and restored with the engine's disk.
+    /// The saved orders, which are lost and restored with the engine's disk.
     pub saved: Orders,
     pub backup: Orders,
     host: Arc<Host>,

@@ -136,13 +136,13 @@ pub enum Step {
     CutOff(usize),
     /// This party votes to cancel this night, once it sees that open.
     Cancel(usize, Party),
-    /// It approves the night again, once the log has that vote.
+    /// This party approves the night again, once the log has that vote.
     Relent(usize, Party),
     /// Waits until the log has ordered that too. All three end when the night is sealed.
     Relented(usize, Party),
     /// These parties vote to abandon this night, as far as their nodes are up and willing.
     Abandon(usize, PartySet),
-    /// They withdraw those votes.
+    /// These parties withdraw their votes to abandon this night.
     Resume(usize, PartySet),
     /// These parties vote to forget this night's annex, as far as their nodes are up and willing.
     Forget(usize, PartySet),

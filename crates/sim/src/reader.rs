@@ -55,7 +55,7 @@ pub enum Fetched {
     Nothing,
     /// Proof that a quorum forgot it.
     Forgotten,
-    /// Its outputs, and the dealers that cheated it.
+    /// The reader's outputs, and the dealers that cheated it.
     Outputs(Vec<Vec<Option<i128>>>, PartySet),
 }
 

@@ -13,7 +13,7 @@ use tidewater_protocol::{
 #[derive(Default)]
 pub(crate) struct Upgraders {
     tested: PartySet,
-    /// Those that have had their chance to withdraw while the findings come in.
+    /// The parties that have had their chance to withdraw while the findings come in.
     doubted: PartySet,
 }
 

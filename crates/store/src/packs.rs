@@ -44,7 +44,7 @@ pub struct Packs {
     counts: BTreeMap<u64, usize>,
     /// The number of the pack that the next commit will add.
     next: u64,
-    /// That pack and the offset of its next value, once it has any.
+    /// The pack that the next commit will add, and the offset of its next value, once it has any.
     open: Option<(File, u64)>,
     /// What to erase after the next commit, by pack.
     released: BTreeMap<u64, Vec<Range<u64>>>,

@@ -34,7 +34,7 @@ pub struct Book {
     pub rejects: Option<Rejects>,
     /// What each table with rows has shown of its shape.
     pub seen: Vec<Seen>,
-    /// Its keys, if the program has a secret axis. Their numbers end the figures.
+    /// The book's keys, if the program has a secret axis. Their numbers end the figures.
     pub keys: Option<KeyList>,
 }
 

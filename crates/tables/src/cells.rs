@@ -248,7 +248,7 @@ impl SheetCells {
     }
 }
 
-/// Those of some rising rows that a range spans.
+/// The rows, among some rising ones, that a range spans.
 fn rows_within<'a>(rows: &'a [u32], range: &Dimensions) -> &'a [u32] {
     let rows = &rows[rows.partition_point(|row| *row < range.start.0)..];
     &rows[..rows.partition_point(|row| *row <= range.end.0)]

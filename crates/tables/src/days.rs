@@ -66,7 +66,7 @@ pub(crate) struct Moment<'a> {
     date_in_time: Option<[usize; 2]>,
     /// Three short numbers, as in `10.1.20`, may as well be a code, and so may a row of digits.
     pub may_be_code: bool,
-    /// Its month is a word, so it needs no order unless its year comes first.
+    /// Whether the field's month is a word, so it needs no order unless its year comes first.
     pub names_month: bool,
 }
 
@@ -152,7 +152,7 @@ impl<'a> Moment<'a> {
             || self.zone_at_midnight().is_some_and(is_midnight_in)
     }
 
-    /// Its time of day, whether or not that is spelled to the second, and what follows it.
+    /// The field's time of day, whether or not that is spelled to the second, and what follows it.
     fn clock(&self) -> Option<(jiff::civil::Time, &'a str)> {
         let rest = self.time.trim_start_matches(|c: char| c.is_ascii_digit() || ":.".contains(c));
         Some((self.time[..self.time.len() - rest.len()].parse().ok()?, rest))
@@ -222,7 +222,7 @@ impl Day {
         Some(Self::Known(date))
     }
 
-    /// Its date, if it can be only one.
+    /// The day's date, if it can be only one.
     pub fn known(self) -> Option<jiff::civil::Date> {
         self.dates().next().filter(|_| matches!(self, Self::Known(_)))
     }

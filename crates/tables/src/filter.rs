@@ -78,7 +78,7 @@ enum Kind<'a> {
 pub(crate) enum Match {
     Keeps,
     Drops,
-    /// It cannot tell. With what the field is, and how to mend it.
+    /// The filter cannot tell. With what the field is, and how to mend it.
     Doubts(&'static str, &'static str),
 }
 
@@ -88,7 +88,8 @@ const MISSPELLED: Match = Match::Doubts("is spelled in another way", "spell it a
 /// `--ignore` does not drop such a row, since all of a day's rows may be like it.
 pub(crate) const UNORDERED: Match =
     Match::Doubts("has a date that can be read in several orders", GIVE_ORDER);
-/// Its rows may be the rest of one export, or a second snapshot of the same positions.
+/// The doubt about a row of the wanted day at another time. Such rows may be the rest of one
+/// export, or a second snapshot of the same positions.
 const OTHER_TIME: Match =
     Match::Doubts("has the wanted day at another time", "give the day alone to keep all its rows");
 const OTHER_ZONE: Match =

@@ -18,7 +18,7 @@ pub(crate) enum NumberFormat {
     Percent,
     /// Zeros in front make up this many digits, as in the identifier `007`.
     Padded(usize),
-    /// It has the [`FormatMarks`] in this place.
+    /// The format has the [`FormatMarks`] in this place.
     Marked(u8),
 }
 

@@ -22,13 +22,13 @@ const MAX_ADDENDS: usize = 64;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Id {
     Unknown,
-    /// It has the next of 1, 2, 3 and so on, which an export may give to its totals too.
+    /// The row has the next of 1, 2, 3 and so on, which an export may give to its totals too.
     Numbered,
-    /// It is blank where other rows have ids.
+    /// The row is blank where other rows have ids.
     Blank,
-    /// It has a word, such as `Result`, where other rows have ids.
+    /// The row has a word, such as `Result`, where other rows have ids.
     Word,
-    /// It has one of some rising numbers, which may be those of trades or of a report's lines.
+    /// The row has one of some rising numbers, which may be those of trades or of a report's lines.
     Rising,
     Own,
 }

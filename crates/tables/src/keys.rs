@@ -58,7 +58,7 @@ struct Index<'a> {
     looks: OnceCell<HashMap<String, &'a str>>,
     /// The values of those that are numbers.
     numbers: OnceCell<HashSet<LabelNumber<'a>>>,
-    /// Those that are joined from parts, [without their zeros](without_zeros).
+    /// The labels that are joined from parts, [without their zeros](without_zeros).
     joined: OnceCell<HashSet<String>>,
 }
 

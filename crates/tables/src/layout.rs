@@ -49,7 +49,7 @@ pub struct Layout {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Controls {
-    /// They need not.
+    /// A book need not come with any.
     #[default]
     None,
     /// As the options `expect-rows`, `expect-net` or `expect-gross`.

@@ -48,7 +48,7 @@ pub(crate) struct Survey {
     pub parts: HashMap<u64, Part>,
     /// About the most memory that its styles take.
     styles_len: usize,
-    /// Those of the [`LOCAL_FORMATS`] whose codes it spells out.
+    /// The [`LOCAL_FORMATS`] whose codes the workbook spells out.
     pub spelled_formats: Vec<u32>,
     /// The longest path by which one part names another.
     link_len: usize,
@@ -62,7 +62,7 @@ pub(crate) struct Survey {
     /// Of the part that is being read.
     has_arrays: bool,
     pub has_merges: bool,
-    /// It has the settings for calculation that every spreadsheet saves.
+    /// Whether the workbook has the settings for calculation that every spreadsheet saves.
     has_settings: bool,
     has_stale_mark: bool,
     /// The last bytes, since a marker may lie across two writes.

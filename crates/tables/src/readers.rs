@@ -61,7 +61,7 @@ impl ReaderList {
         Ok(Self(list))
     }
 
-    /// That of a job.
+    /// The list of a job's readers.
     pub fn of(job: &Job) -> Self {
         let declared = declarations(&job.source).unwrap_or_default();
         let nets = library::split_outsiders(&job.source).1.nets;

@@ -217,7 +217,7 @@ impl Reading {
         all
     }
 
-    /// Those that hold for every night, and so may be in a layout.
+    /// The options that hold for every night, and so may be in a layout.
     pub(crate) fn lasting(&self) -> Vec<(&'static str, String)> {
         let pair = |option| move |(name, value)| (option, format!("{name}={value}"));
         let sides = [("negate", &self.negate), ("keep-sign", &self.keep_sign)].into_iter();
@@ -244,7 +244,7 @@ impl Reading {
             .collect()
     }
 
-    /// Those that are of one night's book.
+    /// The options that are for one night's book alone.
     pub(crate) fn nightly(&self) -> impl Iterator<Item = (&'static str, String)> {
         (spelled("rejects", &self.rejects.then_some(true)).into_iter())
             .chain(spelled("unusual", &self.unusual.then_some(true)))

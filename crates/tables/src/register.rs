@@ -61,7 +61,7 @@ pub(crate) fn read(texts: &[Text], is_alone: bool) -> Result<Vec<Filer>, Error> 
 pub struct Register(pub Vec<Filer>);
 
 impl Register {
-    /// That of a job which has one.
+    /// The register of a job which has one.
     pub fn of(job: &Job) -> Self {
         Self(Filer::all_of(job).collect())
     }

@@ -23,7 +23,8 @@ pub struct Table<'a> {
 
 enum Axis<'a> {
     Listed(Cow<'a, [String]>),
-    /// Its length. As strings, its labels would take more memory than the values.
+    /// An axis without labels, by its length. As strings, its labels would take more memory than
+    /// the values.
     Numbered(usize),
     /// A secret axis of this length. Once it is labelled, it has the table's positions in order, and the key at each.
     Secret(usize, Option<(Vec<usize>, BTreeMap<usize, String>)>),

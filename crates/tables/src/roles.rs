@@ -97,7 +97,7 @@ pub(crate) struct Constants {
     takes_any_order: bool,
     /// The latest field that had the right date. Most rows repeat it.
     field: Option<String>,
-    /// That date, in the zone that it came from.
+    /// The date of that field, in the zone that it came from.
     day: Option<String>,
 }
 

@@ -38,7 +38,7 @@ impl From<i128> for Unrounded {
 }
 
 impl Unrounded {
-    /// It in small parts of a unit, for comparing sums. It wraps around if it is huge.
+    /// The sum in small parts of a unit, for comparing sums. It wraps around if it is huge.
     pub fn fine(self) -> i128 {
         let parts = if self.rest == 0 { 0 } else { self.rest / (UNIT / FINE) };
         self.units.wrapping_mul(FINE).wrapping_add(parts)

@@ -66,7 +66,7 @@ pub(crate) struct Rows<'a> {
     record: StringRecord,
     /// The types of the current row's fields, if it is in a workbook.
     kinds: &'a [FieldKind],
-    /// Its place there.
+    /// The current row's place in that workbook.
     row: usize,
     /// The wanted columns that have several parts, joined.
     joined: Vec<String>,

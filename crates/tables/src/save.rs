@@ -14,7 +14,7 @@ use tempfile::NamedTempFile;
 /// Who may read a saved file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Readers {
-    /// Its owner alone.
+    /// The file's owner alone.
     Owner,
     /// Whoever the umask allows.
     Usual,

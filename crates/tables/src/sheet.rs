@@ -51,7 +51,7 @@ pub(crate) struct Text<'a> {
     pub control: Option<Control>,
     /// Any that a title or a notice states.
     pub other_controls: Vec<Control>,
-    /// Its workbook's hidden sheets, which are not read.
+    /// The workbook's hidden sheets, which are not read.
     pub hidden: Arc<[String]>,
     /// The folded names that the program has in several letter cases.
     pub twins: Arc<[String]>,

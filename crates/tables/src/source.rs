@@ -33,7 +33,7 @@ static HAS_DRAINED: AtomicBool = AtomicBool::new(false);
 pub struct Source {
     /// What errors call it.
     pub name: String,
-    /// Its content: text, gzipped text, an xlsx workbook or Parquet.
+    /// The file's content: text, gzipped text, an xlsx workbook or Parquet.
     pub bytes: Vec<u8>,
     /// How to read it.
     pub reading: Reading,

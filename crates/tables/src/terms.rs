@@ -38,7 +38,7 @@ struct Data<'a> {
 /// A map or a parameter.
 struct Array<'a> {
     name: &'a str,
-    /// Its axes, then the column of its values.
+    /// The array's axes, then the column of its values.
     header: Vec<&'a str>,
     values: Values<'a>,
 }

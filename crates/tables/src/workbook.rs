@@ -196,7 +196,8 @@ fn values(
     Ok(cells)
 }
 
-/// It looks at the formulas if it is given their count so far.
+/// A sheet's uncalculated formulas and merged cells. It looks at the formulas if it is given their
+/// count so far.
 fn structure(
     source: &Source,
     workbook: &mut XlsxReader,

@@ -65,7 +65,7 @@ struct Writer {
     parts: SyncSender<Piece>,
     /// What is not yet handed over of the present file.
     xml: String,
-    /// Those of the sheets so far.
+    /// The names of the sheets so far.
     names: Vec<String>,
     /// The last row of the present sheet.
     row: u32,

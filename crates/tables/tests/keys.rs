@@ -6,7 +6,8 @@ use tidewater_base::Digest;
 use tidewater_program::{Plan, compile, library::EXAMPLES};
 use tidewater_tables::*;
 
-/// These two have one number where no roster and no session are named. Finding them took 2^30 hashes.
+/// Two keys that have one number where no roster and no session are named. Finding them took 2^30
+/// hashes.
 const TWINS: [&str; 2] = ["29FCB7C1CB09DB3", "71C64EE5BAC7917"];
 
 fn compiled(source: &str, tables: &[Source]) -> Plan {

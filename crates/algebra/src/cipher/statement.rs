@@ -71,7 +71,7 @@ impl Challenge {
 /// The statement of an encrypted book. Its one shared column is the key.
 pub struct Encrypted<'a> {
     cipher: &'a Cipher,
-    /// Its shared columns are the rows that are encrypted.
+    /// The statement about the rows. Its shared columns are the rows that are encrypted.
     of_rows: &'a dyn Statement,
     challenge: Challenge,
     checks: Column,

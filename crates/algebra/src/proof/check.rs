@@ -14,7 +14,7 @@ const BATCHES_PER_TASK: usize = 2;
 pub struct Opened {
     /// The spot's number.
     pub spot: usize,
-    /// They have the extents of the [tables](super::Sizes::tables).
+    /// The columns, which have the extents of the [tables](super::Sizes::tables).
     pub columns: [Joined; 2],
 }
 

@@ -30,7 +30,7 @@ pub(super) struct Band {
 }
 
 impl Band {
-    /// Its part of tables that have `len` values of each row.
+    /// The band's part of tables that have `len` values of each row.
     pub fn of<'a>(&self, tables: &[ColumnView<'a>], len: usize) -> ColumnView<'a> {
         tables[self.table].part(self.rows.start * len..self.rows.end * len)
     }
@@ -82,12 +82,12 @@ pub struct Rows {
 }
 
 impl Rows {
-    /// Those of the first tree. The draws must be secret, and serve no other arrays.
+    /// The rows of the first tree. The draws must be secret, and serve no other arrays.
     pub fn first(sizes: &Sizes, arrays: Vec<Column>, draws: &mut Draws) -> Self {
         Self::new(sizes, &sizes.tables[0], arrays, draws)
     }
 
-    /// Those of the second, which also has the secrets of the link, and the blinding rows.
+    /// The rows of the second tree, which also has the secrets of the link, and the blinding rows.
     pub fn second(
         sizes: &Sizes,
         mut arrays: Vec<Column>,

@@ -49,7 +49,7 @@ impl Column {
         column
     }
 
-    /// These elements, each cut to `modulus`.
+    /// A column of these elements, each cut to `modulus`.
     pub fn from_scalars(modulus: Modulus, values: impl ExactSizeIterator<Item = Scalar>) -> Self {
         let mut column = Self::zeros(modulus, values.len());
         let mut target = column.view_mut();
@@ -80,7 +80,7 @@ impl Column {
         column
     }
 
-    /// These elements modulo 2^61 - 1.
+    /// A column of these elements modulo 2^61 - 1.
     pub(super) fn from_field(values: &[F61]) -> Self {
         let mut column = Self::zeros(Modulus::F61, values.len());
         column.words_mut().copy_from_slice(cast_slice(values));
@@ -109,7 +109,7 @@ impl Column {
         ColumnViewMut::of_words(self.modulus, self.len, self.words_mut())
     }
 
-    /// These elements, to be changed.
+    /// The elements in a range, to be changed.
     pub fn part_mut(&mut self, range: Range<usize>) -> ColumnViewMut<'_> {
         self.view_mut().into_part(range)
     }
@@ -185,7 +185,7 @@ reading! {
         ColumnView { modulus: self.modulus.with_digits(range.len()), words, ..self }
     }
 
-    /// These elements.
+    /// The elements in a range.
     pub fn part(self, range: Range<usize>) -> ColumnView<'a> {
         assert!(range.start <= range.end && range.end <= self.len, "no such elements");
         ColumnView { len: range.len(), words: &self.words[range.start * self.modulus.width()..], ..self }
@@ -312,7 +312,7 @@ impl<'a> ColumnViewMut<'a> {
         self.len == 0
     }
 
-    /// These elements.
+    /// The elements in a range.
     pub fn part_mut(&mut self, range: Range<usize>) -> ColumnViewMut<'_> {
         ColumnViewMut { planes: self.planes.above(0), ..*self }.into_part(range)
     }
@@ -371,7 +371,8 @@ impl<'a> ColumnViewMut<'a> {
         Self { modulus, len, planes }
     }
 
-    /// Its highest `digits` digits. Adding to those adds a multiple of a power of p to the whole.
+    /// The column's highest `digits` digits. Adding to those adds a multiple of a power of p to the
+    /// whole.
     pub(super) fn top(&mut self, digits: usize) -> ColumnViewMut<'_> {
         let planes = self.planes.above(self.planes.len() - digits);
         ColumnViewMut { modulus: self.modulus.with_digits(digits), len: self.len, planes }

@@ -95,7 +95,7 @@ pub fn spread(
 }
 
 impl Choices {
-    /// Those for some entries. They reuse these bytes.
+    /// The choices for some entries. They reuse these bytes.
     fn draw(self, signed: bool, stream: &Stream, entries: Range<usize>) -> Self {
         let mut bytes = self.bytes;
         // Unless signs are wanted their row is zero, which negates nothing.

@@ -36,7 +36,7 @@ impl Extent {
 pub enum Held<'a> {
     /// The bytes were aligned and canonical.
     Borrowed(ColumnView<'a>),
-    /// They were not.
+    /// The bytes were not both aligned and canonical.
     Owned(Column),
 }
 

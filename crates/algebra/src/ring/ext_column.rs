@@ -22,7 +22,7 @@ impl ExtColumn {
         Self(flat)
     }
 
-    /// These elements, each cut to `modulus`.
+    /// A column of these elements, each cut to `modulus`.
     pub fn from_exts(modulus: Modulus, values: &[Ext]) -> Self {
         let coefficient = |at: usize| values[at % values.len()].coefficients()[at / values.len()];
         Self(Column::from_scalars(modulus, (0..values.len() * modulus.degree()).map(coefficient)))

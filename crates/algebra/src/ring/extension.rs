@@ -33,12 +33,12 @@ impl Ext {
         &self.0[..self.modulus().degree()]
     }
 
-    /// Its remainder modulo a lower power.
+    /// The element's remainder modulo a lower power.
     pub fn cut(self, modulus: Modulus) -> Self {
         Self::from_fn(modulus, |index| self.0[index])
     }
 
-    /// Its product with the power of p that gives it this higher precision.
+    /// The element's product with the power of p that gives it this higher precision.
     pub fn raise(self, modulus: Modulus) -> Self {
         Self::from_fn(modulus, |index| self.0[index].raise(modulus))
     }

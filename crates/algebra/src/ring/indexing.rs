@@ -6,7 +6,7 @@ use crate::mersenne::F61;
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 
 impl Column {
-    /// These numbers, which must be below the prime.
+    /// A column of these numbers, which must be below the prime.
     pub fn from_small(modulus: Modulus, values: &[u8]) -> Self {
         assert!(values.iter().max().is_none_or(|&most| u128::from(most) < modulus.prime()));
         let mut column = Self::zeros(modulus, values.len());

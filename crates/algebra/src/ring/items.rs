@@ -76,7 +76,7 @@ pub enum Item {
     Matrices {
         /// The ring that they lie in.
         modulus: Modulus,
-        /// Their sizes.
+        /// The matrices' sizes.
         shape: Shape,
     },
     /// A random unit μ, and then each of its [blinds](Item::blinds).

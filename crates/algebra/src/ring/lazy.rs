@@ -50,7 +50,7 @@ impl<'a> Lazy<'a> {
         }
     }
 
-    /// These elements.
+    /// The elements in a range.
     pub fn part(&self, range: Range<usize>) -> Held<'_> {
         match &self.0 {
             Source::Listed(column) => Held::Borrowed(column.part(range)),

@@ -12,11 +12,11 @@ use serde::Serialize;
 /// What [`Column::resampled`] makes of a polynomial.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
 pub enum Way {
-    /// Its values at more points.
+    /// The polynomial's values at more points.
     Extend,
     /// The transpose of that: weights on fewer points, which give the same sum for a low degree.
     Fold,
-    /// Its derivative.
+    /// The polynomial's derivative.
     Slope,
     /// Each value times Lagrange's weight.
     Weigh,

@@ -78,7 +78,7 @@ impl Scalar {
         self.words == [0; MAX_DIGITS]
     }
 
-    /// Its digit of weight p^`index`.
+    /// The element's digit of weight p^`index`.
     pub fn digit(self, index: usize) -> u128 {
         assert!(index < self.modulus.digits(), "no such digit");
         match self.modulus.prime {
@@ -87,7 +87,7 @@ impl Scalar {
         }
     }
 
-    /// Its remainder modulo a lower power.
+    /// The element's remainder modulo a lower power.
     #[track_caller]
     pub fn cut(self, modulus: Modulus) -> Self {
         assert!(self.modulus.covers(modulus), "a value cannot be cut to more digits");
@@ -96,7 +96,7 @@ impl Scalar {
         cut
     }
 
-    /// Its product with the power of p that gives it this higher precision.
+    /// The element's product with the power of p that gives it this higher precision.
     #[track_caller]
     pub fn raise(self, modulus: Modulus) -> Self {
         let mut raised = self.widen(modulus);

@@ -21,7 +21,7 @@ impl Shape {
         [(rows, inner), (inner, columns), (rows, columns)].map(|(a, b)| a.saturating_mul(b))
     }
 
-    /// Their sum.
+    /// The entries of both factors and the product together.
     pub fn elements(self) -> usize {
         self.lens().into_iter().fold(0, usize::saturating_add)
     }

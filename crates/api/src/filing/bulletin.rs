@@ -23,9 +23,9 @@ pub struct Bulletin {
 /// One day of a standing order, in the order's time zone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SeriesDay {
-    /// Its date, as `YYYY-MM-DD`.
+    /// The day's date, as `YYYY-MM-DD`.
     pub date: String,
-    /// Its first second.
+    /// The day's first second.
     pub starts_unix_s: u64,
     /// The first second of the next day.
     pub ends_unix_s: u64,
@@ -38,7 +38,7 @@ pub struct SeriesDay {
 pub struct SignedBulletin {
     /// What the member says.
     pub bulletin: Bulletin,
-    /// Its signature on that.
+    /// The member's signature on the bulletin.
     pub signature: Signature,
 }
 

@@ -40,8 +40,8 @@ pub struct Offer {
     pub epochs: Vec<Epoch>,
     /// The unfinished sessions whose registers have the filer.
     pub nights: Vec<Offered>,
-    /// Its standing in those where this member would take its first book at once, by name. The filer then
-    /// sends that without asking, which saves two round trips.
+    /// The filer's standing in those where this member would take its first book at once, by name.
+    /// The filer then sends that without asking, which saves two round trips.
     #[serde(default)]
     pub invitations: Vec<(String, Standing)>,
 }
@@ -72,7 +72,7 @@ pub struct Standing {
 pub enum State {
     /// None of that name has opened.
     Unopened,
-    /// It has opened, and has no signed root yet.
+    /// The session has opened, and has no signed root yet.
     Running {
         /// For the filer's newest folded book, if it has one.
         receipt: Option<Box<FilerReceipt>>,
@@ -88,12 +88,12 @@ pub enum State {
         /// How to deal a book now.
         wanted: Wanted,
     },
-    /// It has ended so.
+    /// The session has ended so.
     Ended(Box<SeatProof>),
-    /// It has its result, with a book of version 0.4.0 that the caller has not named. The label in its proof
-    /// would let the filer's key alone test guesses at that book.
+    /// The session has its result, with a book of version 0.4.0 that the caller has not named. The
+    /// label in its proof would let the filer's key alone test guesses at that book.
     Withheld,
-    /// It has ended with no root, as it had no filers or is from before seats were signed.
+    /// The session has ended with no root, as it had no filers or is from before seats were signed.
     Unproven {
         /// Whether it was sealed, and is not known to be abandoned.
         has_result: bool,

@@ -19,7 +19,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Its own length, at the start of a packet.
+    /// The layout's own length, at the start of a packet.
     pub const BYTES: usize = 48;
 
     /// The layout of a night's packets.

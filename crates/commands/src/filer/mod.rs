@@ -189,7 +189,7 @@ struct Filing<'a> {
     book: &'a BookArgs,
     layout: Option<Layout>,
     revision: Revision,
-    /// Its files, once they are open. They are opened only once, as one may be a pipe.
+    /// The book's files, once they are open. They are opened only once, as one may be a pipe.
     files: Vec<Source>,
 }
 

@@ -49,7 +49,7 @@ pub(super) struct FileJudge<'a> {
 pub(super) struct Proven {
     pub text: String,
     pub facts: Value,
-    /// Its certificate, unless it is about a receipt.
+    /// The result's certificate, unless the file or folder is about a receipt.
     certificate: Option<Certificate>,
     files: FolderFiles,
 }
@@ -74,7 +74,7 @@ impl Proven {
 #[derive(Default)]
 struct FolderFiles {
     checked: Vec<String>,
-    /// Those of them that rest on the bank's own signature alone.
+    /// The checked files that rest on the bank's own signature alone.
     vouched: Vec<String>,
     unchecked: Vec<String>,
 }

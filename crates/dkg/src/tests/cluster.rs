@@ -16,7 +16,7 @@ use tidewater_log::{Config, Effects, Event, Input, Leaders, Log, coin::Dealt};
 
 enum Process {
     Honest(Box<FoundedLog>),
-    /// It posts its dealing, acks all and signs, in the throwaway log alone.
+    /// A member that posts its dealing, acks all and signs, in the throwaway log alone.
     Cheat(Box<Log>, Tally),
 }
 

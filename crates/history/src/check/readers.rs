@@ -95,7 +95,8 @@ impl Night<'_> {
         }
     }
 
-    /// It has the banks' outputs, no contributors, and a row for each own position and each breach.
+    /// Whether these tables are the filer's report, which has the banks' outputs, no contributors,
+    /// and a row for each own position and each breach.
     fn is_report(&self, filer: usize, book: usize, tables: &Tables) -> bool {
         let (mut given, mut public) = (tables.clone(), self.result.tables.clone());
         let own = given.remove("report").unwrap_or_default();

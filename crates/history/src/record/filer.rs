@@ -39,7 +39,7 @@ enum Exit {
         closed: bool,
         message: String,
     },
-    /// It is to be tried again.
+    /// The command is to be tried again.
     Open,
 }
 

@@ -40,7 +40,7 @@ pub(super) struct Journal<'a> {
     series_held: BTreeMap<String, Vec<usize>>,
     /// The series' nights and revisions for which it has a receipt.
     pub series_filed: BTreeSet<(String, u64)>,
-    /// Those nights that a reader has had an answer for, each with the disk and the era.
+    /// The series' nights that a reader has had an answer for, each with the disk and the era.
     series_reads: BTreeSet<(String, Option<(usize, usize)>)>,
     /// The jobs that have ended, each with the disk and the era if it ran after the result.
     jobs: BTreeSet<(Filing, Option<(usize, usize)>)>,
@@ -77,9 +77,9 @@ pub(super) struct Known {
     pub diary: Diary,
     /// The last disk that gave a receipt.
     pub receipt_disk: Option<usize>,
-    /// That disk still had it after the result, so the other members have copies.
+    /// Whether that disk still had it after the result, so the other members have copies.
     is_copied: bool,
-    /// It has a verdict, or will never have one at this bank.
+    /// Whether the night has a verdict, or will never have one at this bank.
     pub over: bool,
     pub cutoff_unix_s: Option<u64>,
     /// The cut-off that a quorum has moved it to.
@@ -87,7 +87,7 @@ pub(super) struct Known {
     /// The last cut-off that came before a quorum of books.
     pub overdue_unix_s: Option<u64>,
     pub parked: bool,
-    /// It is kept, and the bank has yet to see it forgotten.
+    /// Whether the night is kept, and the bank has yet to see it forgotten.
     pub is_kept: bool,
     /// The bank has tried to approve it again under a later roster.
     pub is_reused: bool,

@@ -46,9 +46,10 @@ pub(super) enum Wait {
 
 /// The banks of a reprieved night, who are a quorum together.
 struct Reprieve {
-    /// They vote to cancel, take it back, and only then file.
+    /// The banks that vote to cancel, take it back, and only then file.
     waverers: Vec<usize>,
-    /// They vote to cancel after that. Even with every liar they are one short of a quorum.
+    /// The banks that vote to cancel after that. Even with every liar they are one short of a
+    /// quorum.
     opponents: Vec<usize>,
 }
 

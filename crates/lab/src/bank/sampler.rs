@@ -18,7 +18,7 @@ const ENGINE: &str = "{thread=\"engine\"}";
 /// A page of metrics, with what the operating system said at that time.
 struct Sample {
     at: Time,
-    /// It is empty while the node is down.
+    /// The page, which is empty while the node is down.
     page: String,
     cpu_s: f64,
     host_cpu_s: f64,

@@ -22,10 +22,10 @@ pub(super) struct Session<'a> {
     clerk: &'a Clerk<'a>,
     roster: &'a Roster,
     night: usize,
-    /// They are dropped once filing is over.
+    /// The bank's books, which are dropped once filing is over.
     books: Vec<Book>,
     diary: Diary,
-    /// That of the night, once the node has shown it.
+    /// The digest of the night's proposal, once the node has shown it.
     proposal: Option<Digest>,
     /// The fault that has to fire before the bank files.
     late: Option<usize>,

@@ -23,7 +23,7 @@ pub(super) enum Trigger {
 
 /// A fault or an outage that has not begun.
 pub(super) struct Strike {
-    /// Its number in the run: the faults come first, then the outages.
+    /// The strike's number in the run: the faults come first, then the outages.
     pub id: usize,
     pub kind: Kind,
     /// Any of these starts the delay.

@@ -66,7 +66,7 @@ impl<'a> Tonight<'a> {
         all.filter(|(kind, _)| *kind == harm).map(|(_, seat)| *seat).collect()
     }
 
-    /// Those who dealt their books truly, and were harmed all the same.
+    /// The filers who dealt their books truly, and were harmed all the same.
     pub fn wronged_filers(&self) -> BTreeSet<&'a str> {
         let register = self.run.workload.plan().register();
         let harmed = self.honest().flat_map(|(_, night)| &night.harmed);

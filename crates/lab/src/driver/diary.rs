@@ -38,7 +38,7 @@ pub enum Note<Receipt> {
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fate<Receipt> {
-    /// It has this receipt.
+    /// The submission has this receipt.
     Accepted(Receipt),
     /// A later one took its place first.
     Replaced,
@@ -66,7 +66,7 @@ impl<Receipt> Note<Receipt> {
 pub struct Habits {
     /// How many books it sends. The last is final.
     pub books: usize,
-    /// It waits for each draft's receipt before it corrects it.
+    /// Whether the bank waits for each draft's receipt before it corrects it.
     pub patient: bool,
     /// The first reply to each book is lost, so it sends the book again.
     pub loses_replies: bool,
@@ -77,7 +77,7 @@ pub struct Habits {
 /// A book that a node saved, and that the bank went on to correct.
 #[derive(Clone)]
 pub struct Draft {
-    /// Its place among the night's books.
+    /// The book's place among the night's books.
     pub book: usize,
     /// The version that it was given.
     pub version: u32,

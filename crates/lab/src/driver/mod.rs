@@ -191,7 +191,7 @@ impl Totals {
 #[derive(Deserialize)]
 pub struct Submission<Receipt> {
     state: State,
-    /// It has one once it is accepted.
+    /// The book's receipt, once it is accepted.
     pub receipt: Option<Receipt>,
 }
 

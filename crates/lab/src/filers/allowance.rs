@@ -17,7 +17,7 @@ struct Takings {
     queue: VecDeque<(u64, mpsc::Sender<()>)>,
 }
 
-/// It is given back when it is dropped.
+/// A part of an allowance, which is given back when it is dropped.
 pub(super) struct Portion<'a> {
     of: &'a Allowance,
     amount: u64,

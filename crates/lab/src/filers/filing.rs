@@ -140,7 +140,8 @@ impl<'a> FilingAttempt<'a> {
         Ok(first)
     }
 
-    /// It computes only on a core of its own, and deals only what there is room for.
+    /// Follows the filer into a stage. It computes only on a core of its own, and deals only what
+    /// there is room for.
     fn watch(&self, stage: Stage) {
         self.time(stage);
         let Crowd { room, needs, .. } = self.crowd;

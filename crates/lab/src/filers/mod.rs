@@ -151,7 +151,8 @@ struct Crowd<'a> {
     needs: Needs,
     room: Allowance,
     cores: Allowance,
-    /// They are posted only once all are here, as the hosts copy the facts ten times a second.
+    /// The filers' waits. They are posted only once all are here, as the hosts copy the facts ten
+    /// times a second.
     waits: Mutex<Vec<Wait>>,
 }
 

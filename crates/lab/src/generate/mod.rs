@@ -49,7 +49,7 @@ struct Group {
     tilt: f64,
     /// Whether all banks hold about as much of it, whatever their size.
     common: bool,
-    /// Its limits, relative to the size that its nets usually have.
+    /// The group's limits, relative to the size that its nets usually have.
     room: f64,
 }
 

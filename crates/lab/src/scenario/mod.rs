@@ -65,7 +65,7 @@ pub(crate) struct Link {
     pub mbit_s: Option<f64>,
     /// The rate of what it receives.
     pub down_mbit_s: Option<f64>,
-    /// Its node is configured with `mbit_s`, and need not learn it.
+    /// Whether the bank's node is configured with `mbit_s`, and need not learn it.
     pub told: bool,
     pub path: Path,
 }
@@ -74,14 +74,14 @@ pub(crate) struct Link {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Path {
-    /// It has UDP.
+    /// The node has UDP.
     #[default]
     Udp,
-    /// It has a door, and no UDP.
+    /// The node has a door, and no UDP.
     Tcp,
-    /// It only dials out, through a proxy.
+    /// The node only dials out, through a proxy.
     Proxy,
-    /// It only dials its gateway.
+    /// The node only dials its gateway.
     Gateway,
 }
 

@@ -139,7 +139,7 @@ impl Chatter {
     /// About one vote a round on a wide-area network.
     const PAUSE: Duration = Duration::from_millis(300);
 
-    /// Its votes are a little longer than this.
+    /// A liar whose votes are a little longer than this.
     pub fn of(length: usize) -> Self {
         Self { length, next: Duration::ZERO }
     }

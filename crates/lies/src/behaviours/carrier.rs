@@ -16,15 +16,18 @@ use tidewater_protocol::{
 /// What a lying carrier does with a book.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trick {
-    /// It serves the book truly, and any evidence about it falsely.
+    /// The carrier serves the book truly, and any evidence about it falsely.
     FalseEvidence,
-    /// It spoils the signature for t honest members, and lets the book complete without them.
+    /// The carrier spoils the signature for t honest members, and lets the book complete without
+    /// them.
     SpoiltSignature,
-    /// It withholds one member's Δ and any evidence, and disperses nothing, so the book stays pending.
+    /// The carrier withholds one member's Δ and any evidence, and disperses nothing, so the book
+    /// stays pending.
     Pending,
-    /// It posts the book under another label and the highest revision, which no filer signed.
+    /// The carrier posts the book under another label and the highest revision, which no filer
+    /// signed.
     OtherLabel,
-    /// It withholds one member's Δ, and disperses junk in its place.
+    /// The carrier withholds one member's Δ, and disperses junk in its place.
     Junk,
 }
 
@@ -44,7 +47,7 @@ const OTHER_LABEL: Digest = Digest([7; 32]);
 #[derive(Default)]
 pub(super) struct LyingCarrier {
     junk: BadDispersal,
-    /// Its votes to carry, to be cast again once their seats have moved on.
+    /// The carrier's votes to carry, to be cast again once their seats have moved on.
     old: BTreeMap<Digest, (SessionId, filers::Entry, Vote)>,
     slandered: BTreeSet<DealingId>,
     /// For each session, the folded books at its last false loss.

@@ -10,7 +10,8 @@ use tidewater_protocol::{
 #[derive(Default)]
 pub(super) struct FalseComplaint {
     slandered: BTreeSet<DealingId>,
-    /// Those of this turn about books. They go ahead of its bitmap, whose bits for them are then refused.
+    /// The complaints of this turn about books. They go ahead of the bitmap, whose bits for them
+    /// are then refused.
     of_books: Vec<Vote>,
 }
 
@@ -30,7 +31,7 @@ impl FalseComplaint {
 }
 
 impl Lie for FalseComplaint {
-    /// It serves no evidence, so unless it is seeded the judges must wait for the dispersal.
+    /// The liar serves no evidence, so unless it is seeded the judges must wait for the dispersal.
     fn vote(&mut self, scene: &mut Scene, vote: Vote) -> Option<Vote> {
         let Vote::In(session, Motion::Avss(motion)) = &vote else { return Some(vote) };
         let session = scene.session(*session);

@@ -23,15 +23,15 @@ use tidewater_sharing::{
 
 #[derive(Default)]
 pub(super) struct CheatingDealer {
-    /// It cheats only in inputs, and only a seeded party.
+    /// Whether the dealer cheats only in inputs, and only a seeded party.
     inputs_only: bool,
-    /// It cheats only readers, and gives every member good shares.
+    /// Whether the dealer cheats only readers, and gives every member good shares.
     pads_only: bool,
     /// The newest figures for each session, until they are dealt.
     figures: BTreeMap<String, Vec<i128>>,
     /// The sessions in which its input is a forgery.
     poisoned: BTreeSet<SessionId>,
-    /// Its dealings, by session and lot, with the input under `None`.
+    /// The liar's dealings, by session and lot, with the input under `None`.
     forgeries: BTreeMap<(SessionId, Option<LotId>), dealing::Dealing>,
     acked: BTreeSet<DealingId>,
     disperser: Disperser,

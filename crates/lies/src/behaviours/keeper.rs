@@ -8,7 +8,7 @@ use tidewater_protocol::{
     records::{self, Batch, Bucket, Kind, Lane, Listing, Name, News, Piece, Summary},
 };
 
-/// Its flood ends after this many times its cap, so that a night can.
+/// The liar's flood ends after this many times its cap, so that a night can.
 const CAPS: u64 = 3;
 
 /// Withholds and forges what it holds of others, lists what nobody has, and floods its peers with records
@@ -25,7 +25,8 @@ fn blanked(scene: &Scene, name: Name) -> Piece {
 }
 
 impl LyingKeeper {
-    /// Its own records, far past its cap, and forgeries that would discard the open nights' of the others.
+    /// The liar's own records, far past its cap, and forgeries that would discard the open nights'
+    /// of the others.
     fn flood(&mut self, scene: &Scene, asker: Party) -> Option<Vec<Piece>> {
         let (tuning, roster) = (&scene.engine.limits().tuning, &scene.identity.roster);
         let sent = self.flooded.entry(asker).or_default();

@@ -28,7 +28,7 @@ pub(super) struct Burst {
     reckless: bool,
 }
 
-/// It keeps more requests waiting than a peer has room for.
+/// A burst that keeps more requests waiting than a peer has room for.
 pub(super) const FLOOD: Burst = Burst {
     pause: Duration::from_millis(100),
     requests: 256,

@@ -11,7 +11,7 @@ const OUTCOME: Digest = Digest([0xBA; 32]);
 
 #[derive(Default)]
 pub(super) struct WrongOutput {
-    /// Its answer to a request for a signature, by place in the delivery order.
+    /// The liar's answer to a request for a signature, by place in the delivery order.
     signed: BTreeMap<u64, Bytes>,
 }
 
@@ -26,7 +26,8 @@ impl WrongOutput {
 }
 
 impl Lie for WrongOutput {
-    /// It testifies and signs as soon as the session is sealed, so its words are the first to arrive.
+    /// The liar testifies and signs as soon as the session is sealed, so its words are the first to
+    /// arrive.
     fn serve(&mut self, scene: &mut Scene, _: Party, request: &Request) -> Option<Bytes> {
         use session::Request::{Poll, Signature, SignatureAhead, Testimony, Warrant};
         let Request::Session(request) = request else { return None };

@@ -7,7 +7,7 @@ use tidewater_protocol::{
     Batch, Effects, Motion, Request, SessionId, Topic, Vote, avss, dispersal, session,
 };
 
-/// Its votes make others wait for dealings and products that never come.
+/// A liar whose votes make others wait for dealings and products that never come.
 pub(super) struct Stall;
 
 impl Lie for Stall {

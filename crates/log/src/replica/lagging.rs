@@ -16,7 +16,8 @@ pub struct Pleas {
 }
 
 impl Pleas {
-    /// It sets no timer: while the log runs there are turns, and an idle one makes no snapshots.
+    /// Asks the peers to put off their next snapshot, unless it has just done so. It sets no timer:
+    /// while the log runs there are turns, and an idle one makes no snapshots.
     pub fn plead(&mut self, now: Duration, peers: PartySet, out: &mut Outbox) {
         if self.next_own <= now {
             self.next_own = now + REPEAT;

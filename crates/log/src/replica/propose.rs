@@ -54,7 +54,7 @@ pub struct BlockPace {
     last_block: Option<Duration>,
     /// Since when its next has been possible.
     possible: Option<Duration>,
-    /// It signs no round below this one.
+    /// The lowest round that this party may sign.
     floor: u64,
     /// The rounds up to this one are avoided for a while.
     avoided: u64,

@@ -20,7 +20,7 @@ enum BlockRefusal {
     Needless,
     Forged,
     Early(Gap),
-    /// It is a fork, and its bearer has passed on too many for now.
+    /// The block is a fork, and its bearer has passed on too many for now.
     Blocked(Duration),
 }
 

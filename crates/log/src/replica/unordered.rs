@@ -18,9 +18,9 @@ pub struct Unordered {
     blocks: BTreeSet<(u64, Party)>,
     /// Parcels that may yet be ordered.
     parcels: BTreeMap<Label, Pledges>,
-    /// Those of them that have enough pledges.
+    /// The parcels that have enough pledges.
     pledged: BTreeSet<Label>,
-    /// Those that have just reached many pledges.
+    /// The parcels that have just reached many pledges.
     likely: Vec<Label>,
 }
 

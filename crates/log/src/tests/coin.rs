@@ -50,7 +50,8 @@ enum Aim {
     /// In every other attacked round it keeps one slot open instead, so that the order needs the
     /// anchor that it attacks next.
     SlotsAndAnchors,
-    /// It hides the leader of every round, and holds any message for as long as it has another.
+    /// The adversary hides the leader of every round, and holds any message for as long as it has
+    /// another.
     EveryLeader,
 }
 
@@ -58,7 +59,7 @@ enum Aim {
 struct Adversary {
     aim: Aim,
     coins: Vec<Coin>,
-    /// It learns round r's leader from the first honest block of round r + `notice`.
+    /// The adversary learns round r's leader from the first honest block of round r + `notice`.
     notice: u64,
     leaders: BTreeMap<u64, Party>,
     /// For each block, the newest round of each author in its history.

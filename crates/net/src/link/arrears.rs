@@ -33,7 +33,7 @@ struct Flying {
     sent: Instant,
     /// The most urgent lane in it.
     lane: Lane,
-    /// Its length, or zero once it is acknowledged.
+    /// The packet's length, or zero once it is acknowledged.
     unacked: usize,
 }
 

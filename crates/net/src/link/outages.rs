@@ -38,7 +38,7 @@ impl Outages {
         self.heard = theirs.map(|theirs| (now, theirs)).or(self.heard);
     }
 
-    /// Those whom the peer has lately said that it cannot reach.
+    /// The parties whom the peer has lately said that it cannot reach.
     pub fn theirs(&self, now: Instant) -> PartySet {
         self.heard.filter(|(at, _)| now - *at < MEMORY).map(|(_, set)| set).unwrap_or_default()
     }

@@ -63,7 +63,7 @@ struct Contact {
     greeted: Greeted,
     next_dial: Instant,
     dials: usize,
-    /// Those of them since its link was last up.
+    /// The dials since the peer's link was last up.
     vain_dials: u32,
     resolving: bool,
 }
@@ -74,7 +74,7 @@ pub(crate) struct Mesh {
     pub me: Party,
     pub server: Arc<ServerConfig>,
     peers: Vec<Contact>,
-    /// It only answers calls.
+    /// Whether the mesh only answers calls.
     retired: bool,
     /// How many of them have come to nothing since then, or since a link last came up.
     vain_calls: u32,

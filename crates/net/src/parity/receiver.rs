@@ -39,8 +39,8 @@ pub(crate) struct Reception {
     /// The sources that were let go or given up, and those of them that came by themselves.
     pub passed: u32,
     pub arrived: u32,
-    /// Those that were lost in [runs](super::runs), the serial number after the last run, and the longest
-    /// run of late.
+    /// The sources that were lost in [runs](super::runs), the serial number after the last run, and
+    /// the longest run of late.
     pub lost_in_runs: u32,
     pub run_end: u32,
     pub longest_run: u8,

@@ -23,7 +23,7 @@ const MAX_HELD: usize = 4 << 20;
 
 struct HeldShard {
     shard: Box<[u8]>,
-    /// It was not rebuilt or repeated.
+    /// Whether the shard was not rebuilt or repeated.
     original: bool,
 }
 
@@ -53,7 +53,7 @@ pub(super) struct Sequencer {
     held_bytes: usize,
     /// The sources before it, newest first.
     fates: VecDeque<Fate>,
-    /// Those of them that were overtaken, and when.
+    /// The sources in `fates` that were overtaken, and when.
     overtaken: VecDeque<(Instant, u32)>,
     /// Since when the sources before each serial number have been due.
     expiries: VecDeque<(Instant, u32)>,

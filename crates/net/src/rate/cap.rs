@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 const MIN_RATE: f64 = 8_000.0;
 /// A cut aims this far below what was delivered, so that other senders find room.
 const BACK_OFF: f64 = 0.95;
-/// It aims lower, down to half, in order to drain the queue that it finds in this many seconds.
+/// The seconds in which a cut is to drain the queue that it finds. To do so it aims lower, down to
+/// half.
 const DRAINING: f64 = 2.0;
 /// A link that sends at over this share of its rate is taken to be held back by it.
 const BINDING: f64 = 0.7;

@@ -37,7 +37,7 @@ pub(crate) struct Burst {
     /// The serial number after the last of them.
     pub end: u32,
     pub at: Instant,
-    /// They are part of a transfer, and no small message.
+    /// Whether the sources are part of a transfer, and no small message.
     pub is_data: bool,
     /// No parity left with them, so the next source is the link's next frame.
     pub is_open: bool,
@@ -69,7 +69,7 @@ impl Loss {
 
 pub(crate) struct Gauge {
     origin: Instant,
-    /// Those that are not wholly reported.
+    /// The bursts that are not wholly reported.
     bursts: VecDeque<Burst>,
     /// As in the last report, and the serial number after the last source that it mentions.
     passed: u32,

@@ -16,13 +16,15 @@ const LAG_MEMORY: Duration = Duration::from_millis(500);
 /// The peer is told our rate again once it has changed by this factor.
 const NEW_RATE: f64 = 1.25;
 
-/// It travels in a QUIC datagram, so it is the peer's word. Each replaces all before it.
+/// A receiver's report on a sender's frames. It travels in a QUIC datagram, so it is the peer's
+/// word. Each replaces all before it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// The sources that were let go or given up, and those of them that came by themselves.
     pub passed: u32,
     pub arrived: u32,
-    /// Those that were lost in runs, the serial number after the last run, and the longest run of late.
+    /// The sources that were lost in runs, the serial number after the last run, and the longest
+    /// run of late.
     pub lost_in_runs: u32,
     pub run_end: u32,
     pub longest_run: u8,
@@ -37,9 +39,9 @@ pub(crate) struct Report {
     pub rate: u64,
     /// The most bytes a second that it has taken in from all its peers.
     pub intake: u64,
-    /// It has lately been slow to read its socket, which may have overflowed.
+    /// Whether the receiver has lately been slow to read its socket, which may have overflowed.
     pub lagged: bool,
-    /// It wants a report in return.
+    /// Whether the receiver wants a report in return.
     pub asks: bool,
     /// Now and then, the parties that the reporter cannot reach.
     pub unreached: Option<PartySet>,

@@ -31,7 +31,7 @@ pub(crate) struct Sample {
     pub(super) node_pace: f64,
     /// The uplink's rate, if they were part of a sounding that could be [timed](super::train).
     pub(super) timed: Option<f64>,
-    /// They were part of a transfer, and no small messages.
+    /// Whether the sources were part of a transfer, and no small messages.
     pub(super) is_data: bool,
     /// A one-way delay in microseconds from any origin, and the seconds that the node had spent sending.
     pub(super) delay: Option<(i64, f64)>,
@@ -88,7 +88,7 @@ pub(super) struct LossTally {
     pub from: u32,
     frames: f64,
     lost: f64,
-    /// Those of the frames that no assessment has been on.
+    /// The frames that no assessment has been on.
     unassessed: f64,
     /// The least delay, and the node's time of sending when it was last near that.
     least_delay: Option<(i64, f64)>,

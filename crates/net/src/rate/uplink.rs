@@ -82,7 +82,7 @@ pub(crate) struct UplinkBallot {
     /// The frames found congested since it was clear, and the uplink's rate that they suggest.
     congested: f64,
     estimate: f64,
-    /// That is from a timed sounding, which no outage can pass for.
+    /// Whether the estimate is from a timed sounding, which no outage can pass for.
     is_timed: bool,
     /// The last assessment was that over a quarter of the frames are lost.
     swamped: bool,
@@ -247,7 +247,7 @@ pub(crate) enum BudgetChange {
     Fell {
         /// The node should send nothing for this long, so that the queue drains.
         pause: Duration,
-        /// It is a small step, for want of t+1 congested links.
+        /// Whether the fall is a small step, for want of t+1 congested links.
         slightly: bool,
     },
     Rose,
@@ -284,7 +284,7 @@ pub(crate) struct Uplink {
 }
 
 impl Uplink {
-    /// It starts at the configured rate, and never goes above.
+    /// An uplink whose budget starts at the configured rate, and never goes above.
     pub fn new(now: Instant, ceiling: f64) -> Self {
         Self {
             budget: ceiling,

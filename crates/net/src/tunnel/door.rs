@@ -77,7 +77,7 @@ pub(super) enum Callee {
 }
 
 impl Callee {
-    /// Its key, unless it is the door's owner.
+    /// The callee's key, unless it is the door's owner.
     fn member(self) -> Option<Key> {
         let Self::Member(key) = self else { return None };
         Some(key)

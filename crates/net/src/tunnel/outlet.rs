@@ -21,7 +21,7 @@ pub(super) type Wake = Arc<dyn Fn() + Send + Sync>;
 
 pub(super) struct Outlet {
     messages: Mutex<VecDeque<Vec<u8>>>,
-    /// Their bytes, and those of the message that is being written.
+    /// The bytes of the waiting messages, and those of the message that is being written.
     queued: AtomicUsize,
     filled: Notify,
     /// The scheduler gives no turns while this much is queued, and is woken once less is.

@@ -223,7 +223,7 @@ impl SignedShare {
 /// What a node knows of an address that it sends to.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Addressee {
-    /// It has only been heard from.
+    /// The address has only been heard from.
     Stranger,
     /// The node dials it, as a member's own address. Only to such a one does the gateway send unasked.
     Dialled,

@@ -78,7 +78,7 @@ fn is_torn(line: &[u8]) -> bool {
 struct Walk {
     keys: Vec<PublicKey>,
     from: u64,
-    /// Those of the lines so far, by their numbers.
+    /// The digests of the lines so far, by their numbers.
     digests: BTreeMap<u64, Digest>,
     found: AuditCheck,
 }

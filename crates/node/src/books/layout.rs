@@ -21,9 +21,10 @@ pub(crate) enum Earlier {
     /// There was none.
     #[default]
     Nothing,
-    /// It counts or is being dealt, or its correction counts. So this one is not filed.
+    /// The earlier book counts or is being dealt, or its correction counts. So this one is not
+    /// filed.
     Standing(Revision),
-    /// It was interrupted, withdrawn or lost with a disk, so this one is filed anew.
+    /// The earlier book was interrupted, withdrawn or lost with a disk, so this one is filed anew.
     Lapsed {
         revision: Revision,
         /// What its job knows of it.

@@ -11,7 +11,7 @@ use tidewater_tables::Totals;
 /// How one book was read. Peers keep these for years, so the layout stays.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BookRecord {
-    /// Its [id](Submission::id).
+    /// The book's [id](Submission::id).
     pub book: Option<String>,
     pub revision: Revision,
     /// The digest of the terms that it was read with.

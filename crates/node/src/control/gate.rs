@@ -13,7 +13,7 @@ use tidewater_base::Digest;
 #[derive(Clone)]
 pub(crate) struct SavedRequest {
     pub method: String,
-    /// Its path and query.
+    /// The request's path and query.
     pub target: String,
     pub body: Bytes,
 }

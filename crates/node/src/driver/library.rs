@@ -16,7 +16,8 @@ use tidewater_protocol::{
 
 /// How often requests that wait are looked at again, since this member may yet fetch what they want.
 const POLL: Duration = Duration::from_secs(1);
-/// It rests this many times as long as it has worked, so callers get only a part of one core.
+/// The thread rests this many times as long as it has worked, so callers get only a part of one
+/// core.
 const REST: u32 = 3;
 
 /// What the thread hears. None stops it.

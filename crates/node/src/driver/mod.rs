@@ -52,7 +52,8 @@ use tokio::runtime::Handle;
 #[derive(Clone, Copy)]
 pub(crate) enum Part {
     Member,
-    /// It has left, and these parties give it nothing. No log runs, so the engine only fetches its last results.
+    /// The bank has left, and these parties give it nothing. No log runs, so the engine only
+    /// fetches its last results.
     Left(PartySet),
 }
 

@@ -110,7 +110,7 @@ pub(super) struct Retirement {
     pub roster: Arc<Roster>,
     /// What followed it.
     pub news: Epoch,
-    /// Those that may also fetch results, and of which rosters.
+    /// The callers that may also fetch results, and of which rosters.
     pub readers: Readers,
     /// The roster in service.
     newest: Arc<Roster>,

@@ -31,7 +31,7 @@ pub(crate) enum Notice {
     Lineage(Vec<Epoch>),
     /// A request for the file of this successor, from a member that has yet to vote on it, or has lost its disk.
     WantRoster(Digest),
-    /// That file.
+    /// The file of a successor, in answer to that request.
     Roster(RosterFile),
     /// What the sender tells outsiders of itself.
     Bulletin(SignedBulletin),

@@ -27,7 +27,7 @@ pub(super) struct Retired {
     _library: Option<RunningLibrary>,
 }
 
-/// It stops when it is dropped, and so lets go of the archive.
+/// The library's running thread. It stops when it is dropped, and so lets go of the archive.
 struct RunningLibrary(mpsc::Sender<Call>, Option<JoinHandle<Option<()>>>);
 
 impl Drop for RunningLibrary {

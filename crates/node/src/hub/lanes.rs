@@ -62,7 +62,7 @@ impl Lane {
         LANE.scope(self, request).await
     }
 
-    /// That of the request in hand.
+    /// The lane of the request in hand.
     pub(super) fn current() -> &'static Self {
         LANE.try_with(|lane| *lane).unwrap_or(&CHANGES)
     }

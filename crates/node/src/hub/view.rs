@@ -50,7 +50,7 @@ pub(crate) struct NodeView {
     pub heard: Arc<crate::control::heard::Heard>,
     /// The proven epochs after the last that this node has switched to.
     pub later: Arc<Vec<Arc<Approved>>>,
-    /// Its founding, while this node takes part in that.
+    /// The next roster's founding, while this node takes part in that.
     pub candidate: Option<Arc<CandidateView>>,
     /// Whether the roster in service lacks the proof that its predecessor handed over.
     pub awaits_transfer: bool,

@@ -42,13 +42,13 @@ pub(super) struct Port {
 /// How a balancer's connection starts.
 #[derive(Debug, PartialEq, Eq)]
 enum Header {
-    /// It names this caller.
+    /// The header names this caller.
     From(SocketAddr),
     /// The balancer calls for itself, as in a check of health.
     Own,
     /// The connection ended or fell silent first, which is how many balancers check a port.
     Absent,
-    /// It starts with something else.
+    /// The connection starts with something else.
     Malformed,
 }
 

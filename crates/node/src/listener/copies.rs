@@ -36,7 +36,7 @@ pub(super) async fn give(
     Ok(Body::new(Download { unsent: read.await?.ok_or_else(gone)?, place }))
 }
 
-/// Those of the newest roster come first.
+/// The heads of a night's copies. Those of the newest roster come first.
 async fn heads(guest: &Guest, name: String) -> Result<Vec<Head>, Problem> {
     if !guest.desk.nights.borrow().has_former_reader(guest.key) {
         return Ok(Vec::new());

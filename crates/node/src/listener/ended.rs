@@ -14,9 +14,9 @@ pub(super) type Ended = AtHand<EndedNight>;
 
 pub(super) struct EndedNight {
     pub prover: SeatProver,
-    /// Its encoded proposal, once a filer has asked for that.
+    /// The night's encoded proposal, once a filer has asked for that.
     proposal: OnceLock<Bytes>,
-    /// Its report, likewise.
+    /// The night's report, once a filer has asked for that.
     report: OnceLock<Report>,
 }
 

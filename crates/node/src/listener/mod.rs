@@ -64,12 +64,12 @@ const BOUNDS: Bounds = Bounds {
 /// The uploads at once, and likewise the copies of terms. With the strangers they leave a quarter of the
 /// connections to short requests.
 const PLACES: usize = 64;
-/// They hash and write what is uploaded.
+/// The threads that hash and write what is uploaded.
 const WORKERS: usize = 4;
 
 /// A running listener. Dropping it stops it.
 pub(crate) struct Listener {
-    /// Its socket, unless filers come through a gateway.
+    /// The listener's socket, unless filers come through a gateway.
     pub address: Option<SocketAddr>,
     runtime: Option<Runtime>,
 }

@@ -43,7 +43,7 @@ pub(super) struct Nights {
 pub(super) struct Night {
     /// Each filer's position in the register. A session without filers has none.
     pub seats: Arc<HashMap<PublicKey, u32>>,
-    /// That of its terms, unless a quorum has extended it.
+    /// The cut-off of its terms, unless a quorum has extended it.
     pub cutoff_unix_s: Option<u64>,
     pub unfinished: Option<Unfinished>,
     /// Whether the ledger still takes books. After a restart the engine's word follows a little later.

@@ -45,7 +45,7 @@ pub(super) struct Tally {
 
 pub(super) struct Transfer {
     key: PublicKey,
-    /// Its count leaves this one out, and its bytes take it in.
+    /// The tally of this key's transfers. Its count leaves this one out, and its bytes take it in.
     tally: Tally,
     /// The bytes of the earlier ones.
     before: u64,
@@ -53,7 +53,7 @@ pub(super) struct Transfer {
     began: Instant,
 }
 
-/// It is free again once this is dropped.
+/// A place for a long transfer. It is free again once this is dropped.
 pub(super) struct Place {
     holders: Holders,
     transfer: Arc<Transfer>,
@@ -236,7 +236,7 @@ mod tests {
         done_at
     }
 
-    /// Its packet takes 66 s at 2 MB/s.
+    /// The honest filer's packet takes 66 s at 2 MB/s.
     #[test]
     fn an_honest_filer_gets_through_hundreds_that_trickle_or_stop_just_short() {
         let trickles: fn(u64) -> u64 = |_| 10_000;

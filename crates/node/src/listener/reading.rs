@@ -32,7 +32,7 @@ pub(super) enum Document {
 struct Granted {
     result: Arc<Readable>,
     place: Place,
-    /// Its exchange key, if it is owed a part.
+    /// The guest's exchange key, if it is owed a part.
     owed: Option<PublicKey>,
 }
 

@@ -18,7 +18,8 @@ fn record(terms: Digest) -> Tagged {
     (Bucket::ORDERS, Kind::Terms(terms), terms)
 }
 
-/// Those terms. Of banks that approve together, only the first in the log ever has any.
+/// The terms that only this bank has approved. Of banks that approve together, only the first in
+/// the log ever has any.
 fn lone(engine: &Engine) -> Vec<Digest> {
     let (ledger, own) = (engine.ledger(), engine.decisions());
     let is_lone = |(name, terms): &(&str, Digest)| {

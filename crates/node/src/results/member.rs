@@ -22,7 +22,7 @@ pub(crate) struct WholeReport {
     pub summary: ResultSummary,
     pub bank: String,
     pub brief: Brief,
-    /// Its lines have the positions.
+    /// The kept report, whose lines have the positions.
     pub kept: KeptReport,
     pub facts: Facts,
     /// The night before, if it is gone and no note tells how the breaches have changed since.

@@ -28,7 +28,7 @@ const FIRST_BOOK_SERIAL: u64 = 1 << 63;
 const CHANGES: Table<(Digest, u64), Changes> = Table::public("noted-changes", 1);
 /// The notes of refused books that later ones have replaced, until their records are discarded.
 const REPLACED_NOTES: Table<(Digest, u64), ()> = Table::public("replaced-notes", 1);
-/// Those that the disk has failed to give, until the bank's records give that night's back.
+/// The notes that the disk has failed to give, until the bank's records give that night's back.
 const DAMAGED_NOTES: Table<(Digest, u64), ()> = Table::public("damaged-notes", 1);
 
 /// The most notes of refused books on one night. Any `file` token can send those, and each note is a record.

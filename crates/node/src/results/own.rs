@@ -173,7 +173,7 @@ fn save_part(disk: &mut dyn Disk, index: &u64, own: &Own) {
     if is_unread { STAND_INS } else { POSITIONS }.put(disk, index, own);
 }
 
-/// Those of the copy that opens the commitment of the input that the certificate counts.
+/// The positions in the copy that opens the commitment of the input that the certificate counts.
 fn of_counted_book(hub: &Hub, summary: &ResultSummary) -> Result<Option<Positions>, Problem> {
     let name = name_digest(&summary.name);
     let copies: Vec<u64> = hub.transact(|disk| BOOKS.keys_under(disk, &name))?;

@@ -155,7 +155,8 @@ impl NodeView {
         self.order_view().objection(&order.for_engine())
     }
 
-    /// That a series' newest publication needs reviews, if it does. The cause may quote its tables.
+    /// The warning that a series' newest publication needs reviews, if it does. The cause may quote
+    /// its tables.
     fn waiting_publication(&self, prefix: &str) -> Option<String> {
         let (cause, newest) =
             self.engine.series.objections.get(prefix).zip(self.series(prefix)?.newest())?;

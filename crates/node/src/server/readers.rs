@@ -61,7 +61,8 @@ type AnswerKey = (String, usize, bool);
 enum Sharing {
     /// All that ask before it has been sent, since a certified part never changes.
     Certified,
-    /// Those that ask before its rendering begins. A report gains warnings, so a later reader needs a newer one.
+    /// The readers that ask before its rendering begins. A report gains warnings, so a later reader
+    /// needs a newer one.
     Waiting,
     /// None.
     Alone,

@@ -56,7 +56,8 @@ impl CandidateView {
         *self.waiting_for.lock().expect("the view's lock is not poisoned")
     }
 
-    /// Those that do not run. One that keeps its card follows by itself, so its present link counts too.
+    /// The members of the new roster that do not run. One that keeps its card follows by itself, so
+    /// its present link counts too.
     pub fn absent(&self, present: &Roster, links: &Network) -> PartySet {
         let old = present.cards().iter().zip(links.peers());
         let running = Vec::from_iter(old.filter(|(_, link)| link.up).map(|(card, _)| card));

@@ -213,7 +213,7 @@ impl Standing {
             && self.layouts().next() == other.layouts().next()
     }
 
-    /// Its layout, and then any that it keeps for nights under its earlier terms.
+    /// The order's layout, and then any that it keeps for nights under its earlier terms.
     pub fn layouts(&self) -> impl Iterator<Item = &str> {
         self.layout.iter().flat_map(|all| all.split(BETWEEN_LAYOUTS))
     }

@@ -152,7 +152,7 @@ fn damaged_results_are_fetched_again_and_stop_no_node() {
     consortium.night(&clearing("next", CATALOGUE), "acme-fx,1\n");
 }
 
-/// Its peers' links are thin, so that the result that it missed takes seconds to come.
+/// The bank's peers' links are thin, so that the result that it missed takes seconds to come.
 #[test]
 fn a_bank_that_still_fetches_an_earlier_rosters_results_approves_none_of_their_names() {
     let mut consortium = Consortium::found(4);

@@ -145,7 +145,7 @@ fn a_vote_to_cancel_crosses_a_missed_change_although_the_backup_lacks_the_night(
     assert_a_third_vote_stands(&consortium, "monday");
 }
 
-/// Its node starts with the newest roster and no data, so no engine of the old one runs.
+/// The bank's node starts with the newest roster and no data, so no engine of the old one runs.
 #[test]
 fn a_vote_to_cancel_crosses_two_changes_and_an_empty_disk_unless_it_was_taken_back() {
     let mut consortium = Consortium::found(4);
@@ -252,7 +252,8 @@ fn more_open_nights_cross_a_change_than_may_await_a_quorum() {
     }
 }
 
-/// Its peers' links are thin, so that it still fetches an old result when it changes its mind.
+/// The bank's peers' links are thin, so that it still fetches an old result when it changes its
+/// mind.
 #[test]
 fn what_a_bank_says_after_a_change_is_not_overridden_by_what_it_said_before() {
     let mut consortium = Consortium::found(4);

@@ -313,7 +313,7 @@ fn a_filer_deals_nothing_for_a_kept_night_once_it_knows_a_later_roster() {
     assert!(matches!(market.file(0, 0, [1, 0, 0], 1), Err(FilingError::HandedOver)));
 }
 
-/// It gives no Δ until it is let go.
+/// The parts of a packet, which give no Δ until they are let go.
 struct Stuck(Mutex<mpsc::Receiver<()>>);
 
 impl Parts for Stuck {

@@ -98,7 +98,8 @@ impl Bank {
         self.ready();
     }
 
-    /// Its approvals may have outputs that are not aggregated, as some of these tests need.
+    /// A client whose approvals may have outputs that are not aggregated, as some of these tests
+    /// need.
     pub fn client(&self) -> Client {
         Client::for_folder(&self.folder).allowing_unaggregated(true)
     }

@@ -45,7 +45,7 @@ fn a_bank_that_was_removed_while_away_gets_the_results_of_its_own_time_and_no_ot
     assert_eq!(code(leaver.client().table_csv("wednesday", "cells")), Code::Conflict);
 }
 
-/// Its peers' links are thin, so that it has left long before the result is there.
+/// The leaver's peers' links are thin, so that it has left long before the result is there.
 #[test]
 fn a_leaver_that_lacks_a_result_calls_no_older_one_the_latest_and_goes_on_after_a_restart() {
     let mut consortium = Consortium::found(4);

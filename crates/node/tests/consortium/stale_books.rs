@@ -6,7 +6,7 @@ use crate::{
 };
 use tidewater_node::{ClientError, Config, api::*};
 
-/// Its peers' links are thin, so that it takes commands long before the result is there.
+/// The node's peers' links are thin, so that it takes commands long before the result is there.
 #[test]
 fn a_restored_node_calls_no_draft_accepted_before_it_has_the_result() {
     let mut consortium = Consortium::found(4);

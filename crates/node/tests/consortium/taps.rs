@@ -18,7 +18,7 @@ impl<F: Fn(&mut Effects)> Tap for F {
     }
 }
 
-/// That member with that tap, as its node's hooks take it.
+/// A member with a tap, as its node's hooks take it.
 pub fn tapped(
     member: impl Conduct + Send + 'static,
     tap: impl Tap + Send + 'static,

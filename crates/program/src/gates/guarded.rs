@@ -19,7 +19,7 @@ use tidewater_algebra::Pattern;
 use tidewater_algebra::ring::{Column, ColumnView, Item, Modulus};
 
 pub(super) struct Guarded {
-    /// It has one test, of a threshold.
+    /// The comparison, which has one test, of a threshold.
     compare: Compare,
     guard: NodeId,
     /// Whether it gives g·[x < T] instead.

@@ -36,7 +36,7 @@ pub(super) struct Masks<'a> {
 struct Leaf {
     digit: usize,
     bits: Range<u32>,
-    /// Its table's places among that digit's columns.
+    /// The places of the leaf's table among that digit's columns.
     table: Range<usize>,
 }
 
@@ -97,7 +97,8 @@ impl Masks<'_> {
         &self.digits[*digit][table.clone()]
     }
 
-    /// These facts about single leaves. Each tree compares r with its own public numbers.
+    /// The facts about single leaves that `runs` ask for. Each tree compares r with its own public
+    /// numbers.
     pub fn look_up(&self, runs: &[Run], numbers: &[ColumnView]) -> Vec<Column> {
         // Going leaf by leaf reads each table from memory once.
         let mut order: Vec<usize> = (0..runs.len()).collect();

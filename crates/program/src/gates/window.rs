@@ -240,8 +240,8 @@ fn plus(number: &Column, mask: ColumnView) -> Column {
 /// The window of two rounds.
 pub(super) struct Window {
     frame: Frame,
-    /// Its blinds are for the part of `out` that needs no test, for the w_j, and then for each of the
-    /// [tests](Self::tests).
+    /// The window's blinds are for the part of `out` that needs no test, for the w_j, and then for
+    /// each of the [tests](Self::tests).
     blinding: Blinding,
 }
 

@@ -27,14 +27,14 @@ pub(crate) type Bounds = [i128; 4];
 pub struct Read {
     /// The session's name.
     pub night: String,
-    /// Its description's digest, unless it was known to be missing.
+    /// The digest of the night's description, unless it was known to be missing.
     pub description: Option<Digest>,
     /// How many queries had opened on it. A series' night names no count.
     pub earlier: Option<u32>,
 }
 
 impl Read {
-    /// Those of a job, oldest first.
+    /// The nights that a job reads, oldest first.
     pub fn all_of(job: &Job) -> Vec<Self> {
         let list = |name| job.axes.get(name).into_iter().flatten();
         let read = |(night, note): (&String, &String)| {
@@ -70,7 +70,7 @@ impl Last {
     /// The entry of a job's axes that holds it. It belongs to the program, and not to its tables.
     pub const AXIS: &str = LAST;
 
-    /// That of a job.
+    /// The rule of a job, if it has one.
     pub fn of(job: &Job) -> Option<Self> {
         let (count, series) = job.axes.get(LAST)?.first()?.split_once(' ')?;
         let count = count.parse().ok().filter(|count| (1..=MAX_NIGHTS).contains(count))?;

@@ -26,7 +26,7 @@ pub struct Description {
 pub struct KeptArray {
     /// Its name.
     pub name: String,
-    /// Its axes with their lengths, outermost first.
+    /// The array's axes with their lengths, outermost first.
     pub axes: Vec<(String, usize)>,
     /// The number of decimal places.
     pub scale: u32,

@@ -17,7 +17,7 @@ impl Period {
         (1..=MAX_KEEP_DAYS * UNITS[0].1).contains(&seconds).then_some(Self(seconds))
     }
 
-    /// Its length.
+    /// The period's length.
     pub fn seconds(self) -> u64 {
         self.0
     }

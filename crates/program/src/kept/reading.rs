@@ -43,7 +43,7 @@ impl Night {
             .then(|| Self { description: description.into(), statuses, columns })
     }
 
-    /// Those values again.
+    /// The values of the night's arrays, in the clear.
     pub fn values(&self) -> Vec<Vec<i128>> {
         self.columns.iter().map(crate::outcome::plain).collect()
     }
@@ -183,7 +183,7 @@ pub(crate) fn blank(plan: &Plan, id: NodeId, wires: &Wires, len: usize) -> Optio
     is_blank.then(|| constant(plan, id, len))
 }
 
-/// It is within the node's range, which gates rely on.
+/// A wire that holds one constant. That is within the node's range, which gates rely on.
 fn constant(plan: &Plan, id: NodeId, len: usize) -> Wire<'static> {
     let node = &plan.nodes()[id];
     let value = node.range.map_or(0, |range| 0.max(range.low).min(range.high));

@@ -72,7 +72,7 @@ impl ClearingText {
         Self { is_long: false, floor: Floor::None, ..self }
     }
 
-    /// Its text with the options and guards that this job has.
+    /// The text with the options and guards that this job has.
     pub fn source_for(self, job: &Job) -> String {
         let source = reviews::guarded(self.source(), job);
         let source = with_outsiders(&source, &split_outsiders(&job.source).1);
@@ -81,7 +81,7 @@ impl ClearingText {
         with_lookalikes(&with_currency(&source, currency), rest.starts_with(ALLOW_LOOKALIKES))
     }
 
-    /// Its text alone.
+    /// The text alone, without a job's options and guards.
     pub fn source(self) -> String {
         let text = if self.level == Disclosure::Cells { self.simplest() } else { self };
         let all = match text.has_filers {
@@ -130,8 +130,8 @@ impl ClearingText {
         format!("{concentration}\n{outputs}")
     }
 
-    /// Those outputs with any floor. A group that shows a total is widely held, and so notable. Its
-    /// conditions name `notable` all the same, which makes that their screen.
+    /// The text of the outputs, with any floor. A group that shows a total is widely held, and so
+    /// notable. Its conditions name `notable` all the same, which makes that their screen.
     fn with_floor(self, outputs: String) -> String {
         if self.floor == Floor::None {
             return outputs;

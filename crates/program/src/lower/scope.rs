@@ -20,7 +20,7 @@ pub(super) enum Binding<'a> {
 
 #[derive(Clone, Copy)]
 pub(super) struct Map<'a> {
-    /// Its name in the job.
+    /// The map's name in the job.
     pub name: &'a str,
     pub from: Axis,
     pub to: Axis,

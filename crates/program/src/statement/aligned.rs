@@ -63,7 +63,8 @@ pub(super) fn align(nodes: &[Node], layout: &Layout, job: &Job, base: Modulus) -
     aligner.constraints
 }
 
-/// It computes no array, since compiling has a bound on its effort.
+/// For each node, its value if that is one constant. It computes no array, since compiling has a
+/// bound on its effort.
 fn constants(nodes: &[Node], fixed: &[NodeId], job: &Job) -> Vec<Option<i128>> {
     let mut singles = vec![Wire::Empty; nodes.len()];
     let mut constants = vec![None; nodes.len()];

@@ -51,7 +51,7 @@ struct Part {
     extent: Extent,
 }
 
-/// That a part is zero, or else equals its copy.
+/// The claim that a part is zero, or else equals its copy.
 struct Relation {
     part: Part,
     /// The copy's number among the arrays.

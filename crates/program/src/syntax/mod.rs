@@ -83,7 +83,7 @@ pub(crate) struct OutputStatement {
 pub(crate) struct KeepStatement {
     pub array: ArrayDeclaration,
     pub value: Expression,
-    /// Its shares hold this many times its range.
+    /// How many times its range the kept array's shares hold.
     pub room: i128,
 }
 

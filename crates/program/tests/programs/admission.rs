@@ -13,7 +13,7 @@ pub fn admitted(job: &Job) -> Result<Plan, String> {
     admit(job.clone().into(), &names("a,b,c,d"), Allowance::default()).map_err(|error| error.cause)
 }
 
-/// It is refused, though it still compiles, as its results must still open.
+/// Asserts that a job is refused, though it still compiles, as its results must still open.
 #[track_caller]
 pub fn assert_refused(job: &Job, cause: &str) {
     let refusal = admitted(job).unwrap_err();

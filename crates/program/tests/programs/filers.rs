@@ -60,7 +60,7 @@ fn the_clearing_job_counts_filers_at_every_level_and_none_that_is_out_of_range()
     }
 }
 
-/// They could then subtract their own figures, and read the bank's.
+/// The filers could then subtract their own figures, and read the bank's.
 #[test]
 fn filers_that_dilute_a_dominant_bank_do_not_show_its_group() {
     let plan = clearing_plan(Disclosure::Groups, 7, &[0], 20);

@@ -170,7 +170,7 @@ fn filers_count_towards_the_memory_the_disk_and_the_bytes_sent() {
     assert!(more.memory < needs.memory + (16 << 20) && more.sent > needs.sent + 4 * 2000 * 100_000);
 }
 
-/// These are the mean node's megabytes on the standard WAN, which `journal/cliffs.md` lists.
+/// The figures are the mean node's megabytes on the standard WAN, which `journal/cliffs.md` lists.
 #[test]
 fn the_bytes_sent_are_within_a_quarter_of_those_measured() {
     let circuit = |products| plan(yardstick(16, products, 40), 16);
@@ -208,7 +208,8 @@ fn register_night(banks: usize, groups: usize, floor: Floor, is_thrifty: bool) -
     compile_within(Job { source, ..job }.into(), banks, allowance).unwrap()
 }
 
-/// These are the mean node's megabytes, and the flags that were 1, from `journal/bytes-of-the-register.md`.
+/// The figures are the mean node's megabytes, and the flags that were 1, from
+/// `journal/bytes-of-the-register.md`.
 #[test]
 fn the_bytes_of_a_cold_night_are_within_an_eighth_of_those_measured() {
     let floor = Floor::Above(100_000_000);

@@ -71,7 +71,7 @@ fn monday() -> Option<Night> {
     )
 }
 
-/// It has no `b`, a new `d`, another order and other banks.
+/// A second night, which has no `b`, a new `d`, another order and other banks.
 fn tuesday() -> Option<Night> {
     kept_clearing("d c a", "h g", &[0, 0, 1], [&[7, 1, 500], &[], &[0, 2, 40], &[0, 4, 0]])
 }

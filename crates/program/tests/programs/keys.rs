@@ -205,7 +205,7 @@ fn a_large_value_is_compared_rightly_in_each_narrow_leaf() {
     }
 }
 
-/// That is a polynomial, which takes no mask of digits.
+/// Such a test is a polynomial, which takes no mask of digits.
 #[test]
 fn a_count_of_holders_is_tested_rightly_at_each_value() {
     let outputs = "let count = matched(1, row)

@@ -11,7 +11,8 @@ pub enum Masks {
     Highest,
     /// Each digit of precision j is digit j − 1 of this number.
     Fixed(u128),
-    /// They are random, but of each batch of products the one at this place has zeros for its masks.
+    /// The masks are random, but of each batch of products the one at this place has zeros for its
+    /// masks.
     ZeroAt(usize),
 }
 

@@ -32,7 +32,7 @@ impl Session {
         self.online.attempt.annex.lots.iter().map(|id| &self.preprocessing.lots[id])
     }
 
-    /// Those, and its mask lot for the kept arrays.
+    /// The pad lots of the present attempt, and the mask lot for the kept arrays.
     pub fn annex_lots(&self) -> impl Iterator<Item = &Lot> {
         self.pad_lots().chain(self.keep_lot())
     }

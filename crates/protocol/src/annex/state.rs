@@ -12,7 +12,7 @@ use tidewater_sharing::{blob::Root, pad};
 /// What the ledger needs to know of a reader that has outputs of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartTerms {
-    /// Its exchange key.
+    /// The reader's exchange key.
     pub reader: PublicKey,
     /// The pad that its outputs need.
     pub pad: Vec<Extent>,

@@ -77,9 +77,10 @@ struct Dispersal {
 }
 
 enum DispersalPhase {
-    /// It is being named in the log. An ack that comes meanwhile cancels a blob at little cost.
+    /// The dispersal is being named in the log. An ack that comes meanwhile cancels a blob at
+    /// little cost.
     Naming(Timer),
-    /// Its fragments go to those that have acked, who are the likeliest to hold them.
+    /// The dispersal's fragments go to those that have acked, who are the likeliest to hold them.
     ToAckers(Timer),
     ToAll,
 }

@@ -18,9 +18,10 @@ pub(super) enum Origin {
     Slot,
     Dealer,
     Dispersal,
-    /// It is empty for a seeded party, or the saved evidence of an earlier check.
+    /// This party itself. It is empty for a seeded party, or the saved evidence of an earlier
+    /// check.
     Own,
-    /// It is joined from saved pieces.
+    /// Saved pieces, from which it is joined.
     Pile,
 }
 
@@ -48,7 +49,7 @@ impl Sample {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Finding {
     Good,
-    /// It is not the one that the header commits to.
+    /// The Δ or slip is not the one that the header commits to.
     Uncommitted,
     /// The header commits to it, and it is bad.
     Bad,

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 /// The check of one slip or Δ.
 pub(super) enum LongCheck {
-    /// It has no bytes yet if it is of a pile.
+    /// A check that has yet to start. It has no bytes yet if it is of a pile.
     Due(Sample),
     Running {
         is_of_slip: bool,

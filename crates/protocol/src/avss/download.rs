@@ -33,7 +33,7 @@ pub(super) enum Progress {
     Whole,
     /// The peer has just said that it lacks a piece.
     Lacking,
-    /// It has just served a piece that is not in the list.
+    /// The peer has just served a piece that is not in the list.
     Unlisted,
 }
 

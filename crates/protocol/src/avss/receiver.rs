@@ -109,10 +109,10 @@ struct Reception {
 enum ReceptionPhase {
     AwaitsHeader,
     AwaitsSlip(Arc<Header>),
-    /// It has no good slip, and goes on only if a quorum acks without it.
+    /// This party has no good slip, and goes on only if a quorum acks without it.
     AwaitsQuorum(Arc<Header>),
     AwaitsDelta(Arc<Header>),
-    /// Its shares are bad. Only exposure or a repair can supply them.
+    /// This party's shares are bad. Only exposure or a repair can supply them.
     Failed,
 }
 
@@ -202,7 +202,7 @@ impl Receiver {
         inflow.receptions.is_empty()
     }
 
-    /// Its inflows, and what they work on.
+    /// The receiver's inflows, and what they work on.
     fn with<'a>(
         &'a mut self,
         holdings: &'a mut Holdings,

@@ -21,12 +21,12 @@ const TRAILING_ONE_IN: usize = 8;
 /// What the newest dealings of a session say about who acks.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Holdouts {
-    /// They have acked none. Even a slow party acks where it is seeded.
+    /// The parties that have acked none. Even a slow party acks where it is seeded.
     pub silent: PartySet,
     /// More than t dealers, so an honest one, have waited for their acks in vain.
     slow: PartySet,
-    /// They are furthest behind with their own dealings. That shows a slow machine before any ack is
-    /// missed, and every dealing that does not seed it would wait for it.
+    /// The parties that are furthest behind with their own dealings. That shows a slow machine
+    /// before any ack is missed, and every dealing that does not seed it would wait for it.
     trailing: PartySet,
 }
 

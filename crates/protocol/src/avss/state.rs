@@ -39,16 +39,16 @@ pub enum Purpose {
 /// Names a dealing of each dealer before the log has. A dealer has at most one live in each slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Slot {
-    /// Its input of this version.
+    /// The dealer's input of this version.
     Input(u32),
-    /// Its part of this lot.
+    /// The dealer's part of this lot.
     Lot(LotId),
     /// A book that it carries. Only the log names one.
     Book(DealingId),
 }
 
 impl Purpose {
-    /// Its slot.
+    /// The slot of a dealing with this purpose.
     pub fn slot(self) -> Slot {
         match self {
             Self::Input { version } => Slot::Input(version),
@@ -117,12 +117,12 @@ pub struct Dealing {
     pub header: Digest,
     /// The revision of a bank's input, and the digest of its label.
     pub(super) book: Option<(Revision, Digest)>,
-    /// Its name in receipts and certificates.
+    /// The dealing's name in receipts and certificates.
     pub digest: Digest,
     /// Who has checked and saved its shares.
     pub acks: PartySet,
-    /// It has had a quorum of acks, so its proof holds and nobody needs a slip any more. This stays so
-    /// if a logged loss takes acks back.
+    /// Whether the dealing has had a quorum of acks, so its proof holds and nobody needs a slip any
+    /// more. This stays so if a logged loss takes acks back.
     pub proven: bool,
     /// The blob of the Δ of each party that has not acked, where the dealer has dispersed it.
     pub dispersed: BTreeMap<Party, BlobId>,

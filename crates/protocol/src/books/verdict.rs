@@ -11,9 +11,9 @@ use tidewater_base::{Digest, Revision};
 pub enum BookVerdict {
     /// The result's certificate names it.
     Counted,
-    /// It does not count, and will not unless it is filed again.
+    /// The book does not count, and will not unless it is filed again.
     NotCounted(Exclusion),
-    /// That is not settled yet.
+    /// The verdict is not settled yet.
     Pending(Awaited),
     /// This party cannot tell, and waiting does not help.
     Unknown(Uncertainty),
@@ -23,19 +23,19 @@ pub enum BookVerdict {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Exclusion {
-    /// Its session closed before it had a receipt.
+    /// The book's session closed before it had a receipt.
     Late,
     /// The bank left the terms that it was read with.
     Withdrawn,
-    /// Its roster ended, or its figures were lost, before it had a receipt.
+    /// The book's roster ended, or its figures were lost, before it had a receipt.
     Interrupted,
     /// A higher revision counts.
     Corrected,
-    /// Its session ended before the seal.
+    /// The book's session ended before the seal.
     Cancelled,
     /// A quorum abandoned its session.
     Abandoned,
-    /// It was refused, and no book that may count is the same.
+    /// The book was refused, and no book that may count is the same.
     Refused,
 }
 
@@ -43,7 +43,7 @@ pub enum Exclusion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Awaited {
-    /// Its receipt, or its session's opening before that.
+    /// The book's receipt, or its session's opening before that.
     Receipt,
     /// The result. It has its receipt.
     Result,
@@ -76,9 +76,9 @@ pub enum Uncertainty {
 /// Whether a result that this party lacks may still come. Only the driver knows for how long it has waited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lag {
-    /// It expects none.
+    /// This party expects no such result.
     Level,
-    /// It is fetching what it lacks.
+    /// This party is fetching what it lacks.
     CatchingUp,
     /// The bank has left, and no member answers it.
     Unanswered,
@@ -96,7 +96,7 @@ pub enum Asked {
     },
     /// One that has just been refused. The same book may have been filed before.
     Refused {
-        /// Its sender's number for it.
+        /// The sender's number for the book.
         revision: Revision,
         /// The revision that barred it, if one did.
         barred_by: Option<Revision>,
@@ -108,11 +108,11 @@ pub enum Asked {
 /// Whether a refused book was held against the one that stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Compared {
-    /// It was not even read.
+    /// The book was not even read.
     Unread,
-    /// Its sender has neither the right nor the key for that.
+    /// The book's sender has neither the right nor the key for a comparison.
     Withheld,
-    /// It was, if this disk has what that takes.
+    /// The book was compared, if this disk has what that takes.
     IfPossible,
 }
 

@@ -22,10 +22,10 @@ struct Want {
     /// The peers that owe an answer, under their tickets. A peer that is dropped and named again
     /// gets a new ticket, as the drop may overtake the new request.
     owing: Vec<(u64, PartySet)>,
-    /// Those of them that the request is known to have been sent to.
+    /// The owing peers that the request is known to have been sent to.
     asked: PartySet,
     answered: PartySet,
-    /// Those whose answers are longer than `max_len`.
+    /// The peers whose answers are longer than `max_len`.
     too_long: PartySet,
     /// When the first answer came, from which the others' lag is counted.
     first_answer: Option<Duration>,

@@ -17,7 +17,8 @@ pub(crate) fn spare_peers(committee: Committee) -> usize {
 pub(crate) enum Ties {
     /// The tickets of [`Cx::lottery`], which liars cannot foresee.
     Lottery(Vec<u8>),
-    /// Those that follow this party in the roster come first, so that different parties favour different peers.
+    /// The parties that follow this party in the roster come first, so that different parties
+    /// favour different peers.
     After(Party),
     /// The shortest round trip comes first.
     Nearest,
@@ -53,7 +54,8 @@ impl Cx<'_> {
         self.io.reputation.suspects() | culprits.copied().collect()
     }
 
-    /// Those to ask for data last: suspects, the restless, and parties that did not get their own dealing out.
+    /// The parties to ask for data last: suspects, the restless, and parties that did not get their
+    /// own dealing out.
     pub fn doubtful(&self) -> PartySet {
         self.suspects() | self.restless() | self.ledger.record.late_dealers
     }

@@ -126,7 +126,7 @@ impl Reputation {
         self.saved.accusations.iter().filter(|a| a.offence == offence).map(|a| a.party).collect()
     }
 
-    /// Those to rely on only when nobody else will do.
+    /// The parties to rely on only when nobody else will do.
     pub fn suspects(&self) -> PartySet {
         self.saved.accusations.iter().map(|a| a.party).collect()
     }

@@ -82,7 +82,7 @@ struct Asker {
     waiting: BTreeMap<u64, Request>,
     /// The tickets that had no room among the prompt ones.
     overflow: BTreeSet<u64>,
-    /// Those of them that have not had their first look.
+    /// The tickets in `overflow` that have not had their first look.
     unseen: BTreeSet<u64>,
     overflow_due: Duration,
     handed_back: Vec<u64>,
@@ -108,10 +108,10 @@ struct Answering<'a, S> {
 
 /// What became of a request that was looked at.
 enum Look {
-    /// It was answered or refused, at this price.
+    /// The request was answered or refused, at this price.
     Done(usize),
     Waits,
-    /// It waits, and so does every other asker's.
+    /// The request waits, and so does every other asker's.
     AllWait,
     /// The same, but those that have not been noted need a look.
     Noted,

@@ -23,8 +23,8 @@ macro_rules! waits {
                 })
             }
 
-            /// Its length in a step that has taken this long so far. An outage is no load, so
-            /// only the time since the last one counts.
+            /// The wait's length in a step that has taken this long so far. An outage is no load,
+            /// so only the time since the last one counts.
             pub fn after(self, cx: &Cx, elapsed: Duration) -> Duration {
                 let part: Option<f64> = match self {
                     $(Self::$name => None$(.or(Some($part)))?,)*

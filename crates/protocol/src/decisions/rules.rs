@@ -9,7 +9,7 @@ use tidewater_base::{Digest, Party, Revision, Roster};
 /// A vote on the author's own row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Vote {
-    /// Its decision on a subject.
+    /// The author's decision on a subject.
     Decide(Subject, Decision),
     /// The token that `init` made before there was a ledger, if its folder has one. Only the bank's first such vote
     /// counts, since a later one could revive the token in a backup.

@@ -10,7 +10,7 @@ use tidewater_base::{Digest, Manifest, Precedence, Revision, Roster};
 pub enum Subject {
     /// The terms of the session of this name, by their proposal's digest. Its ending is the vote to cancel.
     Approval(String),
-    /// That the cut-off of those terms has come. A timed cut-off is its revision.
+    /// The word that the cut-off of the approved terms has come. A timed cut-off is its revision.
     Cutoff(String),
     /// A later cut-off for those terms, whose time is its revision.
     Extension(String),
@@ -28,8 +28,9 @@ pub enum Subject {
     Staging,
     /// The vote to give up the annex of the sealed session of this name, and what it keeps.
     Forget(String),
-    /// That a series' night is due for approval, by the digest of the standing terms. Without a publisher it is by
-    /// that of the bank's order, whose approval the node has refused for now, or by nothing if that has made way.
+    /// The word that a series' night is due for approval, by the digest of the standing terms.
+    /// Without a publisher it is by that of the bank's order, whose approval the node has refused
+    /// for now, or by nothing if that has made way.
     Due(String),
 }
 
@@ -45,11 +46,11 @@ pub enum Value {
     Digest(Digest),
     /// The next roster.
     Roster {
-        /// Its fingerprint.
+        /// The next roster's fingerprint.
         successor: Digest,
         /// From when later nights wait for it, in seconds since the Unix epoch.
         at: Option<u64>,
-        /// Its release, if that is another.
+        /// The next roster's release, if that is another.
         upgrade: Option<UpgradeTerms>,
     },
     /// A release.
@@ -58,7 +59,7 @@ pub enum Value {
     Order(Order),
     /// The next roster, with the bank's consent that it ends the kept nights.
     ForgettingRoster {
-        /// Its fingerprint.
+        /// The next roster's fingerprint.
         successor: Digest,
         /// As for any roster.
         at: Option<u64>,
@@ -81,8 +82,8 @@ pub struct UpgradeTerms {
 pub struct Decision {
     /// The sender's number.
     pub revision: Revision,
-    /// It rises with each decision on its subject that its node knew of. Only an amendment's is
-    /// odd, so that no start passes for an amendment of another.
+    /// A counter that rises with each decision on its subject that its node knew of. Only an
+    /// amendment's is odd, so that no start passes for an amendment of another.
     pub serial: u32,
     /// What was decided.
     pub value: Value,
@@ -194,7 +195,7 @@ impl Decision {
         Self { serial: known.map_or(0, |it| it.serial.saturating_add(2) & !1), ..self }
     }
 
-    /// Its next amendment.
+    /// The decision's next amendment.
     pub(super) fn amended(self, value: Value) -> Self {
         Self { serial: self.serial.saturating_add(1) | 1, value, ..self }
     }

@@ -27,7 +27,7 @@ const SPARE_EVERY: usize = 8;
 pub(crate) enum Wholeness {
     Here,
     Sought,
-    /// Its fragments are no encoding of anything, which every party finds alike.
+    /// The blob's fragments are no encoding of anything, which every party finds alike.
     Corrupt,
 }
 

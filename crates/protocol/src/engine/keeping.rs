@@ -75,10 +75,10 @@ struct KeptWork {
 
 #[derive(Clone, Copy, PartialEq)]
 enum KeptWorkPhase {
-    /// It has not looked at the night since it started.
+    /// This party has not looked at the night since it started.
     Unchecked,
     Working,
-    /// It lacks nothing, and has yet to erase what is of no more use.
+    /// This party lacks nothing, and has yet to erase what is of no more use.
     Tidying,
     Resting,
 }
@@ -430,7 +430,8 @@ impl KeptWork {
         folder.follow_tranche(cx, session, &night.keeps.columns, from, &old);
     }
 
-    /// Those of a fold are saved with the vote for it: the epoch may end in the commit that makes it the base.
+    /// Saves this party's shares of each base. Those of a fold are saved with the vote for it: the
+    /// epoch may end in the commit that makes it the base.
     fn save_shares(&mut self, cx: &mut Cx, night: &KeptNight, session: &Session) {
         let NightWork { holdings, tape, blobs, .. } = &mut self.tasks;
         let next = session.filers.tranche.as_ref().map(|tranche| tranche.next);

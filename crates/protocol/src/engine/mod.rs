@@ -89,7 +89,8 @@ pub trait Conduct {
 pub struct Engine {
     pub(crate) shared: EngineState,
     pub(crate) tasks: Tasks,
-    /// It gives commands to the other tasks, as the bank's client does.
+    /// The task that carries out standing orders. It gives commands to the other tasks, as the
+    /// bank's client does.
     orders: OrderTask,
     serving: Serving,
     /// Until the state that the epoch starts from is here.

@@ -43,11 +43,11 @@ const KEPT_TEXT_BYTES: usize = 64 << 20;
 /// This member's packets for one session.
 #[derive(Default)]
 pub(crate) struct Carrier {
-    /// It is here once the plan is.
+    /// The session as a filer sees it. It is here once the plan is.
     pub form: Option<Form>,
     /// The session's estimated peak use of the disk besides packets, likewise.
     needs: u64,
-    /// That, or nothing while the session has no room here.
+    /// The same as `needs`, or nothing while the session has no room here.
     pub disk: u64,
     /// Whom filers should seed.
     pub hint: PartySet,

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_base::Digest;
 use tidewater_evidence::{Folded, Statement};
 
-/// That a receipt is for its seat's newest book, in a session that has not ended, after a filer drew this challenge.
+/// The statement that a receipt is for its seat's newest book, in a session that has not ended,
+/// after a filer drew this challenge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Confirmed {
     /// The digest of the session's proposal.

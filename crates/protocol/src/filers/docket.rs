@@ -52,7 +52,8 @@ impl Posted {
 /// The public part of a book, with its filer's signature. It travels in place of its header.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Docket {
-    /// It comes first, so that a docket's encoding begins with a header's.
+    /// The header of the book's dealing. It comes first, so that a docket's encoding begins with a
+    /// header's.
     pub header: Header,
     /// The session that it is for.
     pub session: SessionId,

@@ -50,7 +50,8 @@ struct Fold {
     next: Base,
     /// The dealings that have yet to go into `sums`.
     unread: BTreeSet<DealingId>,
-    /// Its shares of the books less those of the undos, and then the same of their strips.
+    /// This member's shares of the books less those of the undos, and then the same of their
+    /// strips.
     sums: Vec<Column>,
     openers: Openers,
     /// z, once it is open.
@@ -63,15 +64,15 @@ struct Fold {
 
 struct Openers {
     total: Opener,
-    /// That of the ciphertexts with their code, if the books are encrypted.
+    /// The opener of the ciphertexts with their code, if the books are encrypted.
     text: Option<(Strips, Opener)>,
 }
 
 enum FoldPhase {
-    /// It needs the shares of the books, of the base and of the mask.
+    /// The fold needs the shares of the books, of the base and of the mask.
     Summing,
     Opening,
-    /// Its fragment of z is saved.
+    /// This member's fragment of z is saved.
     Done(blob::Root),
 }
 

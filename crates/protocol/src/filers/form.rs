@@ -39,7 +39,7 @@ pub enum Unfit {
     /// The members' release would deal or prove otherwise.
     #[error("the members run a release that deals otherwise; install theirs")]
     OtherRelease,
-    /// They have yet to switch to a release that takes this one's packets.
+    /// The members have yet to switch to a release that takes this one's packets.
     #[error("the members still run an earlier release, which takes no packet of this one")]
     EarlierRelease,
     /// The register lacks the key, or there is none.
@@ -54,7 +54,7 @@ pub enum Unfit {
     /// The docket is for another session, or its signature is wrong.
     #[error("the packet is not signed for this night")]
     Unsigned,
-    /// Its header has the wrong lengths, or was dealt for something else.
+    /// The packet's header has the wrong lengths, or was dealt for something else.
     #[error("the packet was not dealt for this night, or by another release")]
     IllFormed,
 }
@@ -86,7 +86,7 @@ pub struct Form {
 }
 
 impl FilerTerms {
-    /// Those of a plan, if it has filers.
+    /// The filers' terms of a plan, if it has filers.
     pub fn of(plan: &Plan) -> Option<Self> {
         static REHEARSAL: LazyLock<Digest> = LazyLock::new(rehearse_book);
         let plan = plan.for_filers()?;

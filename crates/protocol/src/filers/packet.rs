@@ -24,13 +24,13 @@ pub enum PacketPart {
 pub struct Lengths {
     /// The most that an encoded docket has.
     pub docket: usize,
-    /// Those of [`PacketPart::Answers`]. A book that proves nothing has none, and no columns.
+    /// The bytes of [`PacketPart::Answers`]. A book that proves nothing has none, and no columns.
     pub answers: usize,
-    /// Those of each [`PacketPart::Columns`].
+    /// The bytes of each [`PacketPart::Columns`].
     pub columns: usize,
-    /// Those of each [`PacketPart::Delta`].
+    /// The bytes of each [`PacketPart::Delta`].
     pub delta: usize,
-    /// Those of [`PacketPart::Text`]. A book that is not encrypted has none.
+    /// The bytes of [`PacketPart::Text`]. A book that is not encrypted has none.
     pub text: usize,
 }
 
@@ -53,7 +53,7 @@ impl Parts for BTreeMap<PacketPart, Bytes> {
 /// A dealt book. A member's Δ and columns are padded, and the rest is encrypted or shows nothing.
 #[derive(Clone)]
 pub struct Packet {
-    /// Its public part.
+    /// The book's public part.
     pub docket: Docket,
     /// All the rest.
     pub parts: Arc<dyn Parts>,

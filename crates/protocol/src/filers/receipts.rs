@@ -42,8 +42,8 @@ pub(crate) struct Receipts {
     /// For each open session with filers.
     pub opened: BTreeMap<SessionId, Attested<Opened>>,
     openings: BTreeMap<SessionId, Signatures>,
-    /// Those that wait or are being served, with the last challenge. Each has one place, however often its
-    /// filer asks.
+    /// The errands that wait or are being served, with the last challenge. Each has one place,
+    /// however often its filer asks.
     sought: BTreeMap<Errand, Option<Digest>>,
     /// In the order in which they asked.
     waiting: VecDeque<Errand>,

@@ -39,7 +39,7 @@ pub(crate) struct Roots {
     /// The keys of those on the disk.
     kept: BTreeSet<Digest>,
     pub known_filers: Arc<BTreeSet<PublicKey>>,
-    /// Those as peers get them, with the digest of that.
+    /// The known filers as peers get them, with the digest of that.
     encoded_filers: OnceLock<(Digest, Bytes)>,
     census: Census,
     /// Every roster so far, by fingerprint.

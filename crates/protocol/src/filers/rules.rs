@@ -48,13 +48,13 @@ pub enum Barred {
     /// The seat's newest book has this revision, which is no lower.
     #[error("this filer's revision {0} stands")]
     Taken(Revision),
-    /// It does not replace the seat's newest book.
+    /// The book does not replace the seat's newest book.
     #[error("another book of this filer's counts now; a correction must replace that one")]
     Stale,
     /// The seat has had all its books.
     #[error("this filer has had as many books as one night takes")]
     Exhausted,
-    /// It lacks the undo that it needs, or has one that it should not.
+    /// The book lacks the undo that it needs, or has one that it should not.
     #[error("a correction comes with the book that it replaces, exactly if that one is counted")]
     WrongUndo,
 }

@@ -15,7 +15,7 @@ use tidewater_sharing::dealing::{Mixer, Shape};
 /// The trips through the log in which a true book gets its acks, once a quorum's slips have left.
 const TRIPS: u32 = 8;
 
-/// It lasts until the dealing is proven.
+/// The slips that a carrier serves of one dealing. They last until the dealing is proven.
 pub(super) struct Slips {
     mixer: Mixer,
     served: PartySet,

@@ -72,13 +72,13 @@ pub struct UnsignedEnding {
 pub struct Filers {
     /// Each seat that has had a book folded.
     pub seats: BTreeMap<u32, FoldedBook>,
-    /// Their filers' keys.
+    /// The keys of the filers that have had a book folded.
     pub(super) receipted: BTreeSet<PublicKey>,
     /// The *live* books, which are not folded, by the id of their dealing.
     pub books: BTreeMap<DealingId, Book>,
-    /// Those of each carrier.
+    /// The live books of each carrier.
     pub(super) carried: BTreeMap<Party, BTreeSet<DealingId>>,
-    /// Those that are complete, with their undo, by seat. A seat has at most one.
+    /// The live books that are complete, with their undo, by seat. A seat has at most one.
     pub complete: BTreeMap<u32, DealingId>,
     /// Whether those that wait made a full tranche after the last commit.
     pub(super) is_full: bool,
@@ -105,7 +105,7 @@ pub struct Filers {
 pub struct Book {
     /// Whose it is.
     pub entry: Entry,
-    /// Its filer's commitment to its figures.
+    /// The filer's commitment to its figures.
     pub label: Digest,
     /// The entry of the counted book that it replaces, whose dealing has the next id.
     pub undo: Option<Entry>,
@@ -125,7 +125,7 @@ pub struct Base {
 pub struct Tranche {
     /// The base that it will make. Its lot names it, and its blob is not yet in the ledger.
     pub next: Base,
-    /// Its books. There may be none.
+    /// The fold's books. There may be none.
     pub books: BTreeSet<DealingId>,
     /// How many spoilt tranches those have survived.
     pub recuts: usize,

@@ -14,7 +14,8 @@ pub struct Keeper {
     pub session: Session,
     /// The night's own session, in which the first mask lot was dealt.
     pub origin: Option<SessionId>,
-    /// Its base of an earlier epoch, while it is crossing and some member may lack its shares.
+    /// The night's base of an earlier epoch, while it is crossing and some member may lack its
+    /// shares.
     pub former: Option<Former>,
     /// The banks that have decided to forget it.
     pub forgets: PartySet,

@@ -21,7 +21,7 @@ pub struct DealtBase {
     pub roster: Digest,
     /// The keeper's session, on whose shelves it lies.
     pub keeper: SessionId,
-    /// That keeper's `origin`.
+    /// The `origin` of the keeper's session.
     pub origin: Option<SessionId>,
     pub(super) context: Digest,
     pub(super) base: Base,
@@ -55,7 +55,7 @@ pub struct Keeps {
 /// A night that a session reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTerms {
-    /// Its [`ReadTerms::tag`].
+    /// The night's [`ReadTerms::tag`].
     pub night: Digest,
     /// The same without its description.
     pub name: Digest,
@@ -68,7 +68,7 @@ pub struct ReadTerms {
 pub struct BaseId {
     /// How many epochs the night had left when it was made.
     pub epoch: u64,
-    /// Its mask lot in that epoch.
+    /// The base's mask lot in that epoch.
     pub lot: LotId,
 }
 
@@ -102,7 +102,7 @@ pub struct KeptNight {
     pub reads: Arc<Vec<(String, Digest)>>,
     /// How many epochs it has left.
     pub epoch: u64,
-    /// Its newest base. The fields below are set with the first.
+    /// The night's newest base. The fields below are set with the first.
     pub base: Option<BaseId>,
     /// How that was dealt, if its epoch has closed before all members had their shares.
     pub former: Option<Arc<DealtBase>>,
@@ -121,12 +121,12 @@ pub struct Reading {
     pub nights: Vec<Option<String>>,
     /// The bases that the present attempt reads, or would if the seal came now.
     pub bases: Vec<Option<BaseId>>,
-    /// That attempt, from the seal on.
+    /// The present attempt, from the seal on.
     pub(super) attempt: Option<AttemptId>,
 }
 
 impl KeptTerms {
-    /// Those of a job with this plan, among members of these names.
+    /// The kept terms of a job with this plan, among members of these names.
     pub fn of(job: &Job, plan: &Plan, members: &[String]) -> Self {
         let keeps = plan.description(members).map(|description| Keeps {
             seconds: description.seconds,

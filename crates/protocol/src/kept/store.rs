@@ -53,7 +53,7 @@ pub fn has_shares(disk: &mut dyn Disk, name: &str, base: BaseId) -> bool {
     SHARES.contains(disk, &key(name, base))
 }
 
-/// Those shares. Damaged ones are removed, and worked out again.
+/// This member's shares of a base. Damaged ones are removed, and worked out again.
 pub fn shares(disk: &mut dyn Disk, night: &KeptNight, base: BaseId) -> Option<Vec<Column>> {
     ring::decode(&night.keeps.columns, &SHARES.salvage_bytes(disk, &key(&night.name, base))?)
 }
@@ -198,7 +198,7 @@ impl<'a> KeeperDisk<'a> {
         Self::at(disk, night, night.epoch)
     }
 
-    /// Those of an epoch of the night's.
+    /// The disk with the shelves of one of the night's epochs.
     pub fn at(disk: &'a mut dyn Disk, night: &KeptNight, epoch: u64) -> Self {
         Self::under(disk, shelves_prefix((digest(&night.name), epoch)))
     }

@@ -16,12 +16,13 @@ const MAX_SOUGHT: usize = 4;
 
 pub(crate) struct Proposals {
     stored: BTreeSet<Digest>,
-    /// Those of them that no sweep has found to be a result's. Only its discard ends one that is.
+    /// The stored proposals that no sweep has found to be a result's. Only its discard ends one
+    /// that is.
     loose: BTreeSet<Digest>,
     /// Each with a digest of all that it follows from.
     plans: BTreeMap<Digest, (Digest, Plan)>,
     pursuits: BTreeMap<Digest, Pursuit>,
-    /// Those that the bank has asked to see, newest first.
+    /// The proposals that the bank has asked to see, newest first.
     pub sought: Vec<Digest>,
 }
 
@@ -67,7 +68,8 @@ impl Proposals {
         self.stored.len()
     }
 
-    /// Those that may open on the bank's word. Until the ledger has its last decisions, that is any that it has left.
+    /// The proposals that may open on the bank's word. Until the ledger has its last decisions,
+    /// that is any that it has left.
     pub fn approved(&self, own: &OwnDecisions) -> BTreeSet<Digest> {
         let is_moving =
             |it: &Subject| matches!(it, Subject::Approval(_)) && own.pending(it).is_some();

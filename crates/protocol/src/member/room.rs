@@ -25,9 +25,10 @@ const HOLDERS: Table<(), BTreeSet<SessionId>> = Table::public("room", 1);
 /// What a party has room for in one session.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) enum Space {
-    /// It only deals its own book.
+    /// The party only deals its own book.
     Nothing,
-    /// It keeps its shares of that too. To disperse them would make its bank's receipt the last.
+    /// The party keeps its shares of its own book too. To disperse them would make its bank's
+    /// receipt the last.
     OwnBook,
     OnlyBooks,
     ForOneStock,
@@ -41,7 +42,8 @@ pub(crate) enum LotRoom {
     #[default]
     All,
     Masks,
-    /// Those that end with the session. To vouch for the masks of kept arrays is to take their night up.
+    /// The mask lots that end with the session. To vouch for the masks of kept arrays is to take
+    /// their night up.
     PassingMasks,
 }
 
@@ -68,7 +70,7 @@ impl LotRoom {
 pub(crate) struct Room {
     /// The sessions that it makes stock and evaluates in.
     holders: BTreeSet<SessionId>,
-    /// Those of them that need a refill, and have the disk for it.
+    /// The sessions in `holders` that need a refill, and have the disk for it.
     refills: BTreeSet<SessionId>,
     /// What it has for the other sessions, if their books no longer fit beside those.
     cramped: Option<Space>,
@@ -81,7 +83,7 @@ pub(crate) struct Room {
 /// A running session that this party works for, or has stock of.
 pub(crate) struct Claim<'a> {
     pub session: &'a Session,
-    /// Its estimated memory with faults, once its plan is here.
+    /// The session's estimated memory with faults, once its plan is here.
     pub memory: Option<u64>,
     pub is_approved: bool,
 }

@@ -75,11 +75,11 @@ pub enum Command {
 
 /// A key that the driver knows to be sound. It tells of each again after a start.
 pub enum Key {
-    /// That of this roster's log.
+    /// The key of this roster's log.
     Present(Dealt),
-    /// That of the rehearsal which this member holds.
+    /// The key of the rehearsal which this member holds.
     Rehearsed(Dealt),
-    /// That of a charter which a peer has shown.
+    /// The key of a charter which a peer has shown.
     Shown(Outline),
 }
 
@@ -98,7 +98,7 @@ pub struct Handover {
     pub is_confirmed: bool,
     /// The parties whose votes for it stand.
     pub votes: PartySet,
-    /// Those that approve the same roster for another time, or with none.
+    /// The parties that approve the same roster for another time, or with none.
     pub other_times: PartySet,
     /// Whether the bank's approval says that it may end the kept nights.
     pub may_forget: bool,
@@ -111,7 +111,7 @@ pub struct Handover {
 /// How far a bank has come with the copies that a change of roster calls for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Copies {
-    /// They are being made, or sent.
+    /// The copies are being made, or sent.
     Pending,
     /// A quorum would have them, if these members had the room.
     NeedRoom(PartySet),

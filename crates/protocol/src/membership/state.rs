@@ -32,13 +32,13 @@ impl Change {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Finding {
-    /// It had every result.
+    /// The test run had every result.
     Passed,
     /// The new binary did not start, or ended early.
     Exited,
-    /// It never served with a quorum.
+    /// The test run never served with a quorum.
     Unlinked,
-    /// It did, and had no result in time.
+    /// The test run served with a quorum, and had no result in time.
     NoResult,
     /// The node was stopped meanwhile, or it has unstaged or replaced that binary.
     Interrupted,
@@ -72,7 +72,7 @@ impl TestRun {
         self.findings.iter().filter(|(_, it)| **it == Finding::Passed).map(|(by, _)| *by).collect()
     }
 
-    /// Those that said anything else.
+    /// The members that reported anything but a pass.
     pub fn failed(&self) -> PartySet {
         self.findings.keys().copied().collect::<PartySet>() - self.passed()
     }
@@ -81,14 +81,14 @@ impl TestRun {
 /// How far a member's node has come with the change that its bank approves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
-    /// It has seen no charter of the successor, or no running quorum.
+    /// The node has seen no charter of the successor, or no running quorum.
     Approved,
     /// The successor could serve. Sessions with a cut-off after the time should wait for it.
     Founded,
     /// Any time that it names is near, so sessions with a manual cut-off should wait too. If it names none,
     /// no session has waited for too long.
     Near,
-    /// That time has come, and nothing else is in the way.
+    /// Any time that the approval names has come, and nothing else is in the way.
     Ready,
 }
 

@@ -23,7 +23,7 @@ pub struct Upgrades {
 pub struct UpgradeProgress {
     /// The approval, and what has come of it.
     pub run: TestRun,
-    /// That approval's terms.
+    /// The approval's terms.
     pub terms: UpgradeTerms,
     /// The members whose approvals stand.
     pub approvers: PartySet,

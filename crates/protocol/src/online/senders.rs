@@ -35,7 +35,8 @@ const BISECTIONS: usize = 32;
 #[derive(Clone, Copy)]
 struct Supplier {
     party: Party,
-    /// Its round trip in seconds. Only differences count, and this party's own delay cancels.
+    /// The peer's round trip in seconds. Only differences count, and this party's own delay
+    /// cancels.
     delay: f64,
     /// In bytes a second.
     rate: f64,

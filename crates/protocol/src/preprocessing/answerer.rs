@@ -21,7 +21,7 @@ const DEARNESS: usize = 8;
 pub(super) struct Answerer {
     /// The kings that have had an answer made, by stage.
     made: [PartySet; 2],
-    /// Those answers, until they are sent or the king has moved on.
+    /// The answers that have been made, until they are sent or the king has moved on.
     ready: BTreeMap<(Party, Stage), Bytes>,
 }
 

@@ -48,7 +48,7 @@ enum KingPhase {
     #[default]
     Idle,
     Asking(Reduction),
-    /// Its products are saved, and it asks for their check ahead of the log.
+    /// The king's products are saved, and it asks for their check ahead of the log.
     Naming(Root, Reduction),
     Proving(Bytes),
     GivingUp,
@@ -108,7 +108,8 @@ impl King {
         }
     }
 
-    /// Its question in this stage. An earlier incarnation's products may have been named meanwhile.
+    /// The king's question in this stage. An earlier incarnation's products may have been named
+    /// meanwhile.
     fn question(&mut self, cx: &Cx, session: &Session, lot: &Lot, stage: Stage) -> &mut Reduction {
         self.phase = KingPhase::Asking(match std::mem::take(&mut self.phase) {
             KingPhase::Asking(begun) | KingPhase::Naming(_, begun) if begun.stage() == stage => {

@@ -38,7 +38,7 @@ struct InFlight {
     king: King,
     answerer: Answerer,
     checking: Option<Checking>,
-    /// Its products as king, read once for all that ask.
+    /// This party's products as king, read once for all that ask.
     published: Option<Bytes>,
 }
 

@@ -98,7 +98,7 @@ mod tests {
         assert_eq!(bench.cast([bank], deal), None);
     }
 
-    /// Its window in MiB, and whether it has its first stock.
+    /// The session's window in MiB, and whether it has its first stock.
     fn state(bench: &Bench) -> (u32, bool) {
         (bench.session().window_mib(), !bench.session().online.attempt.tape.is_empty())
     }

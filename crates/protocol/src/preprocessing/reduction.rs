@@ -44,7 +44,7 @@ struct Inquiry {
     lull: Lull,
     confirming: Timer,
     is_widened: bool,
-    /// Its best guess from `finding`, once it has needed one.
+    /// The king's best guess from `finding`, once it has needed one.
     guess: Option<Conclusion>,
 }
 

@@ -116,7 +116,7 @@ pub enum LotState {
         #[serde(rename = "verdicts")]
         grades: BTreeMap<Party, Digest>,
     },
-    /// Its good slices are on the tape. The others are never used and never revealed.
+    /// The lot's good slices are on the tape. The others are never used and never revealed.
     Decided {
         /// Its slices.
         cut: Cut,
@@ -143,14 +143,14 @@ pub enum LotPhase {
     Reducing,
     /// The slices that were ready share one check.
     Checking,
-    /// It is on the tape, or burnt.
+    /// The lot is on the tape, or burnt.
     Decided,
 }
 
 /// How a sealed lot is cut into slices, which are all alike.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Cut {
-    /// Their kings, in the order of their places.
+    /// The slices' kings, in the order of their places.
     pub kings: PartySet,
     /// What each makes.
     pub candidates: Demand,
@@ -165,7 +165,7 @@ pub enum Slice {
     Named(BlobId),
     /// And these are the public values of their check.
     Proven(BlobId, Bytes),
-    /// It got wrong answers that it cannot correct.
+    /// The king got wrong answers that it cannot correct.
     Foul,
 }
 
@@ -233,7 +233,7 @@ impl Lot {
         matches!(self.state, LotState::Burnt { .. })
     }
 
-    /// Its slices, from its seal on, unless it is burnt.
+    /// The lot's slices, from its seal on, unless it is burnt.
     pub fn cut(&self) -> Option<&Cut> {
         match &self.state {
             LotState::Reducing { cut, .. }

@@ -20,7 +20,7 @@ struct Cursors {
     attempt: AttemptId,
     /// The entries that it has looked at.
     seen: usize,
-    /// Those of them that are not used up, and those of these that it lacks.
+    /// The entries seen that are not used up, and those of these that it lacks.
     unspent: Vec<usize>,
     lacking: Vec<usize>,
     /// The stock spent and the stock used at the last look.

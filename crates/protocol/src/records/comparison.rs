@@ -171,7 +171,7 @@ impl Comparison {
 struct Run {
     first: Spot,
     last: Spot,
-    /// That of the last.
+    /// The number of the last.
     number: u64,
     /// What they take of a batch.
     size: usize,

@@ -31,7 +31,7 @@ pub enum Content {
         /// The positions.
         positions: Amounts,
     },
-    /// Its positions in the cells that its report shows. The results decide which those are.
+    /// The bank's positions in the cells that its report shows. The results decide which those are.
     Cells {
         /// The digest of its input.
         input: Digest,
@@ -40,8 +40,8 @@ pub enum Content {
         /// The positions.
         positions: Amounts,
     },
-    /// Its rows of a result's private outputs, if no opening gives them. With each row's values
-    /// is which of them are shown.
+    /// The bank's rows of a result's private outputs, if no opening gives them. With each row's
+    /// values is which of them are shown.
     Rows(Place, Vec<(Vec<bool>, Amounts)>),
     /// A result that too few of its roster's members remain to hold.
     Result(Box<SealedResult>),

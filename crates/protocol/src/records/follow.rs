@@ -50,7 +50,7 @@ enum FollowPhase {
     Comparing(Box<Comparison>),
     /// All that it held has come. This is the position in its other lane.
     Following(u64),
-    /// It gave an answer that no honest party gives.
+    /// The peer gave an answer that no honest party gives.
     Shunned,
 }
 

@@ -80,7 +80,7 @@ pub(super) struct RecordMaker {
     kept: BTreeSet<Bucket>,
     /// The listed results before this one have been looked over.
     next: usize,
-    /// Those of them that are due again.
+    /// The results, of those looked over, that are due again.
     stale: BTreeSet<usize>,
     /// The inputs of open sessions whose records are in the lane of books.
     offered: BTreeSet<(SessionId, Digest)>,
@@ -148,7 +148,8 @@ impl RecordMaker {
         self.sealer.as_ref().map(|sealer| sealer.key()).unwrap_or_default()
     }
 
-    /// Its first half stands for what is in a record, and its second for the key that opens it.
+    /// A record's stamp. Its first half stands for what is in a record, and its second for the key
+    /// that opens it.
     fn stamp(&self, tag: Digest) -> Digest {
         let mut stamp = Self::unkeyed_stamp(tag);
         stamp.0[HALF..].copy_from_slice(&self.key().0[HALF..]);

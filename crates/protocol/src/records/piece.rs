@@ -38,12 +38,12 @@ impl Bucket {
 pub enum Kind {
     /// The opening of the input with this digest.
     Opening(Digest),
-    /// That input's positions in the groups.
+    /// The groups' positions in the input with this digest.
     Groups(Digest),
-    /// Its positions in the report's cells.
+    /// The positions of the report's cells in the input with this digest.
     Cells(Digest),
-    /// Its receipt, or until then what the log is to say of it, with the input as the stamp. Peers know
-    /// both, so it is not sealed, and comes back without the recovery key.
+    /// An input's receipt, or until then what the log is to say of it, with the input as the stamp.
+    /// Peers know both, so it is not sealed, and comes back without the recovery key.
     Receipt(Digest),
     /// The bank's rows of the private outputs.
     Rows,
@@ -102,7 +102,7 @@ pub type Tagged = (Bucket, Kind, Digest);
 /// Names a record. It knows the bank by its name, which outlasts its keys and its place in a roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Name {
-    /// Its night.
+    /// The record's night.
     pub bucket: Bucket,
     /// The digest of its bank's name.
     pub bank: Digest,
@@ -129,11 +129,11 @@ impl Name {
 /// Where a piece lies. A later version of its record takes the same spot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Spot {
-    /// Its record's bucket.
+    /// The bucket of the piece's record.
     pub bucket: Bucket,
     /// The digest of its record's name.
     pub id: Digest,
-    /// Its place in the record, from 0.
+    /// The piece's place in the record, from 0.
     pub index: u32,
 }
 
@@ -149,13 +149,13 @@ pub struct Version {
 /// All of a piece but its body and its signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
-    /// Its record.
+    /// The name of the piece's record.
     pub name: Name,
     /// Which version of that.
     pub version: Version,
     /// Tells the bank what it sealed, and to which key, since its node cannot open the record.
     pub stamp: Digest,
-    /// Its place in the record, from 0.
+    /// The piece's place in the record, from 0.
     pub index: u32,
     /// How many pieces the record has.
     pub count: u32,
@@ -223,7 +223,8 @@ fn digest_of(body: &[u8]) -> Digest {
     Digest::of_bytes("tidewater 1 record's body", body)
 }
 
-/// It binds the consortium and not the roster, so that a record outlasts a change of that.
+/// The statement that a piece's signature covers. It binds the consortium and not the roster, so
+/// that a record outlasts a change of that.
 pub(super) fn statement(consortium: &str, head: &Head, body: &[u8]) -> Digest {
     Digest::of("tidewater 1 record's piece", &(consortium, head, digest_of(body)))
 }

@@ -52,7 +52,7 @@ pub(crate) struct Store {
     serials: BTreeMap<Digest, BTreeSet<(u64, Digest, u32)>>,
     /// Each own record's head with the greatest version.
     own: BTreeMap<(Bucket, Kind), Head>,
-    /// Their keys, by the ids of their names.
+    /// The keys of the own records, by the ids of their names.
     own_ids: BTreeMap<Digest, (Bucket, Kind)>,
     /// A head of each of this bank's copies that a peer has offered, and that found no room.
     unheld: BTreeMap<(Bucket, Kind), Head>,
@@ -62,7 +62,7 @@ pub(crate) struct Store {
     hollow: BTreeSet<Digest>,
     /// By bank, how many readers it has named.
     readers: BTreeMap<Digest, usize>,
-    /// Their marks.
+    /// The marks of the readers that banks have named.
     pub reader_marks: Arc<BTreeSet<Digest>>,
     /// This bank's highest serial when a piece was last dropped as damaged.
     highest_damaged: u64,

@@ -33,7 +33,7 @@ fn is_blank(kind: Kind, len: u32) -> bool {
 #[derive(Clone, Copy)]
 pub(crate) struct Usage {
     cap: u64,
-    /// That of copies, which follows the holder's disk.
+    /// The cap on copies, which follows the holder's disk.
     copies_cap: u64,
     results: u64,
     copies: u64,

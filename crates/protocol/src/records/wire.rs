@@ -30,7 +30,7 @@ pub enum Request {
 /// A bank's new pieces go in two lanes, so that no large record holds up a receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
-    /// Those that acks wait for.
+    /// The pieces that acks wait for.
     Books,
     /// All others.
     Rest,

@@ -31,7 +31,8 @@ pub const PARTS: Table<(Place, Digest), Raw> = Table::public("archive/part", 1);
 pub const EXPIRED: Table<Place, ()> = Table::public("archive/expired", 1);
 /// The results that no member served in time. They are still sought.
 pub const PASSED_OVER: Table<Place, ()> = Table::public("archive/passed-over", 1);
-/// Those of them that a peer has offered, each with the longest document that this node had the memory for.
+/// The passed-over results that a peer has offered, each with the longest document that this node
+/// had the memory for.
 pub const TOO_LONG: Table<Place, u64> = Table::public("archive/too-long", 1);
 /// The results whose private outputs came when this bank's key of their day was gone.
 pub const NEEDS_KEY: Table<Place, ()> = Table::public("archive/needs-key", 1);
@@ -62,7 +63,7 @@ pub struct Opening {
 pub struct Place {
     /// The fingerprint of the roster that certified it.
     pub roster: Digest,
-    /// Its place in that roster's delivery order, from 0.
+    /// The result's place in that roster's delivery order, from 0.
     pub sequence: u64,
 }
 
@@ -79,7 +80,7 @@ impl Key for Place {
 /// A delivered result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listed {
-    /// Its session's name.
+    /// The name of the result's session.
     pub name: String,
     /// Where it stands.
     pub place: Place,
@@ -125,9 +126,9 @@ pub fn delivery(disk: &mut dyn Disk, place: Place) -> Option<Delivery> {
 pub struct Stored {
     /// The proof that a quorum signed it.
     pub certificate: Certificate,
-    /// Its [`Proposal`].
+    /// The result's [`Proposal`].
     pub proposal: Bytes,
-    /// Its [`Outcome`], as certified.
+    /// The result's [`Outcome`], as certified.
     pub outcome: Bytes,
     own_rows: (Party, OwnRows),
     lacked_key: bool,

@@ -42,7 +42,7 @@ pub(super) struct Chain {
     pub verdicts: Vec<Verdict>,
     /// The place of each, by name. Every waiting request for a receipt is looked up on every turn.
     pub places: BTreeMap<String, usize>,
-    /// Their names in order, which each status shares.
+    /// The results' names in order, which each status shares.
     pub sessions: Arc<Vec<String>>,
     /// The place of each, by its proposal.
     proposals: BTreeMap<Digest, u64>,
@@ -203,7 +203,7 @@ impl Chain {
         Horizon { kept_from: kept.unwrap_or(self.count()), count: self.count(), is_refusal: false }
     }
 
-    /// Those of these peers that are asked for the next result, unless it is to be passed over.
+    /// The peers, among these, that are asked for the next result, unless it is to be passed over.
     fn holders(&mut self, cx: &mut Cx, proposals: &Proposals, peers: PartySet) -> Option<PartySet> {
         let place = self.end();
         let verdict = &self.next.as_ref()?.statement;

@@ -25,7 +25,7 @@ const HORIZON_BYTES: usize = 32;
 pub(super) struct Horizon {
     /// From the place that was asked about up to this one, it has only certificates.
     pub kept_from: u64,
-    /// It has no certificate from this place on.
+    /// The peer has no certificate from this place on.
     pub count: u64,
     /// The asker's bank has joined again, so no member serves its old key any result.
     pub is_refusal: bool,
@@ -38,7 +38,7 @@ pub(super) struct Horizons {
     said: BTreeMap<Party, u64>,
     /// The peers that have said that they lack the present result's certificate too.
     pub lacking: PartySet,
-    /// Those of them that have said that no member serves this party.
+    /// The peers in `lacking` that have said that no member serves this party.
     refusing: PartySet,
     /// The peers that may have had a result, and sent none of it in time.
     pub silent: PartySet,
@@ -84,7 +84,7 @@ impl Horizons {
         self.refusing.len() > cx.committee.t()
     }
 
-    /// Those of these peers that may still serve a result, whose fetching has come this far.
+    /// The peers, among these, that may still serve a result, whose fetching has come this far.
     pub fn holders(
         &mut self,
         cx: &mut Cx,

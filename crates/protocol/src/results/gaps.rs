@@ -101,7 +101,7 @@ impl Gaps {
         self.wanted.iter().filter(|(_, want)| **want == Reason::Damaged).map(|(at, _)| *at)
     }
 
-    /// Those that no peer serves.
+    /// The wanted results that no peer serves.
     pub fn passed_over(&self) -> impl Iterator<Item = u64> {
         self.wanted().filter(|at| self.lacks(*at) && !self.too_long.contains(at))
     }

@@ -65,9 +65,9 @@ pub(crate) struct Results {
     parts: ReadersParts,
     /// The earlier rosters that this bank was a member of, oldest first.
     past: Vec<PastEpoch>,
-    /// Their results, and any others on the disk.
+    /// The earlier rosters' results, and any others on the disk.
     earlier: BTreeMap<Digest, Chain>,
-    /// Those of them that lack a result which no member has.
+    /// The rosters in `earlier` that lack a result which no member has.
     lost: BTreeSet<Digest>,
     /// Whether a copy among the records may yet give such a result.
     pub awaits_copies: bool,

@@ -37,7 +37,7 @@ pub(super) struct WarrantSearch {
     testimonies: BTreeMap<Digest, BTreeMap<Party, Signature>>,
     /// Who says that it has an outcome. In the end that includes every honest party that has one.
     pub witnesses: PartySet,
-    /// Its outcome may be one that no party will serve.
+    /// The warrant, once one is found. Its outcome may be one that no party will serve.
     pub warrant: Option<Warrant>,
     patience: Timer,
 }

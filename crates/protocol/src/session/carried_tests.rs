@@ -14,7 +14,7 @@ use tidewater_base::{Digest, Identity, Party, Revision};
 
 const PROPOSAL: Digest = Digest([1; 32]);
 const CUTOFF_S: u64 = 100;
-/// It may approve other terms too. All others approve only [`PROPOSAL`].
+/// The party that may approve other terms too. All others approve only [`PROPOSAL`].
 const LIAR: Party = 0;
 
 struct History {

@@ -23,7 +23,7 @@ use tidewater_base::Digest;
 pub struct EarlierNames {
     /// Each with what became of its session.
     pub plain: BTreeMap<String, Usage>,
-    /// Those that are known only as digests, from the transfers before the first lasting state.
+    /// The names that are known only as digests, from the transfers before the first lasting state.
     pub hashed: UsedNames,
 }
 
@@ -39,11 +39,11 @@ impl EarlierNames {
 pub enum NightPhase {
     /// A quorum had approved it at a switch, and it has not opened since.
     Approved(CarriedNight),
-    /// Its session is in the ledger, sealed or not.
+    /// The night's session is in the ledger, sealed or not.
     Open(SessionId),
     /// A quorum has delivered its verdict.
     Sealed,
-    /// It has ended with none.
+    /// The night has ended with no verdict.
     Ended(Ending),
 }
 
@@ -61,7 +61,7 @@ pub struct CarriedNight {
 /// The nights of all epochs, by name. A clone shares its maps, so the status can have one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nights {
-    /// Those of this epoch.
+    /// The nights of this epoch.
     phases: Arc<BTreeMap<String, NightPhase>>,
     /// How many of those have used their names.
     opened: usize,

@@ -22,7 +22,7 @@ pub struct Header {
     pub(super) proof: Proof,
     /// The roots of both trees. This and the last two are empty if the shape has no proof.
     pub(super) roots: Vec<Digest>,
-    /// That of a ciphertext comes last, but is begun first.
+    /// The header's sections. That of a ciphertext comes last, but is begun first.
     pub(super) sections: Vec<Section>,
     /// The digest of each party's mixed answers.
     pub(super) answers: Vec<Digest>,

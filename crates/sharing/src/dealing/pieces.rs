@@ -19,7 +19,7 @@ const DIGEST_LEN: usize = size_of::<Digest>();
 #[derive(Clone)]
 pub struct Piece {
     pub(super) place: Place,
-    /// Its entries of its column.
+    /// The piece's entries of its column.
     pub entries: Range<usize>,
 }
 

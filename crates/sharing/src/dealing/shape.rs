@@ -61,7 +61,7 @@ pub(super) struct Span {
 }
 
 impl Shape {
-    /// That of chosen secrets, with nothing else.
+    /// The shape of chosen secrets, with nothing else.
     pub fn plain(context: Digest, dealer: Party, columns: Vec<Extent>) -> Self {
         let (zeros, proof, piece_bytes, cipher) = Default::default();
         Self { context, dealer, columns, random: false, zeros, proof, piece_bytes, cipher }
@@ -205,7 +205,7 @@ impl Place {
 }
 
 impl Span {
-    /// Its columns, the blinding one last.
+    /// The span's columns, the blinding one last.
     pub fn places(&self) -> impl Iterator<Item = &Place> {
         self.secrets.iter().chain([&self.blinding])
     }

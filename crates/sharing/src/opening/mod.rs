@@ -115,7 +115,7 @@ struct Whole {
 struct Relay {
     grid: Grid,
     basis: Basis,
-    /// Its shares of each later row, until they are sent or the opening ends.
+    /// This party's shares of each later row, until they are sent or the opening ends.
     coded: Vec<Option<Arc<Joined>>>,
     digests: Vec<Digest>,
     own_row: Option<HashedRow>,

@@ -72,7 +72,8 @@ pub fn stream(
     expand(stream_key(binding, reader, point * secret), &shape.columns)
 }
 
-/// Its hash domain is no member's, so a reader that has a member's key learns no more from either.
+/// The key of a stream that a dealer shares with a reader. Its hash domain is no member's, so a
+/// reader that has a member's key learns no more from either.
 fn stream_key(binding: Digest, reader: PublicKey, shared: RistrettoPoint) -> Digest {
     Digest::of("tidewater 1 reader's stream", &(binding, reader, curve::compress(shared)))
 }

@@ -130,7 +130,7 @@ impl Sealed {
             && self.dealt.iter().flat_map(aids_of).eq(ring::extents(aids))
     }
 
-    /// Its pad, from the streams that pass their tags and as many spares as others fail.
+    /// The reader's pad, from the streams that pass their tags and as many spares as others fail.
     fn pad(&self, aids: &[Column], keys: &[Digest], cheats: &mut PartySet) -> Option<Vec<Column>> {
         let streams = keys.iter().map(|key| expand(*key, &self.dealt));
         let mut streams = Vec::from_iter(streams.enumerate());

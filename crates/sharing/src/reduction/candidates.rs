@@ -95,7 +95,7 @@ struct Inputs<'a> {
 
 /// A term of a leaf, modulo p. It is `scale * value`.
 struct Factor<'a> {
-    /// Its bits, counted from the leaf's lowest.
+    /// The term's bits, counted from the leaf's lowest.
     bits: usize,
     scale: Column,
     value: Column,

@@ -34,11 +34,11 @@ use tidewater_base::Digest;
 
 /// A slice as the log has fixed it, with this party's part in it.
 pub struct Published<'a> {
-    /// Its place in the lot.
+    /// The slice's place in the lot.
     pub place: usize,
     /// Names the slice and the king's products.
     pub name: Digest,
-    /// Those products.
+    /// The king's products.
     pub products: Vec<ColumnView<'a>>,
     /// What the king posted for the check. It has the layout's length, and may hold anything.
     pub posted: &'a [u8],
@@ -194,7 +194,7 @@ struct Slice<'a> {
 }
 
 impl Slice<'_> {
-    /// Its shares for the first opening, and what the second needs.
+    /// This party's shares for the first opening, and what the second needs.
     fn prepare(&self, point: &Point) -> (Vec<Column>, Pending) {
         let mut opened = Vec::new();
         let at_point = self.at_point(point, &mut opened);

@@ -87,7 +87,7 @@ impl Dropped {
         *self.0.entry(number / WORD).or_default() |= 1 << (number % WORD);
     }
 
-    /// Its members among `numbers`, in order.
+    /// The dropped candidates among `numbers`, in order.
     pub(super) fn within(&self, numbers: Range<usize>) -> impl Iterator<Item = usize> {
         let words = self.0.range(numbers.start / WORD..numbers.end.div_ceil(WORD));
         let members = words.flat_map(|(at, word)| {

@@ -202,7 +202,7 @@ impl Layout {
         hidden.chain(tests).chain(matrices).sum()
     }
 
-    /// Their columns come last in what the king publishes.
+    /// The parts that are products of matrices. Their columns come last in what the king publishes.
     pub(super) fn matrices(&self) -> impl Iterator<Item = &Matrices> {
         self.parts.iter().filter_map(|part| part.matrices.as_ref())
     }
@@ -231,7 +231,7 @@ fn cheapest_rows(products: &[Extent]) -> usize {
 }
 
 impl ClaimGroup {
-    /// These runs one after the other, and zeros to fill the last of `rows` rows.
+    /// A grid of these runs, one after the other, and zeros to fill the last of `rows` rows.
     pub fn grid<'a>(&self, rows: usize, runs: impl Iterator<Item = ColumnView<'a>>) -> Column {
         let mut grid = Column::zeros(self.modulus, rows * self.width);
         let mut rest = grid.view_mut();

@@ -41,7 +41,7 @@ pub(super) enum LeafTerm {
 
 /// Up to four neighbouring bits, with the product of every subset of their signs.
 pub(super) struct Leaf {
-    /// Its lowest bit.
+    /// The leaf's lowest bit.
     pub first: usize,
     pub width: usize,
     /// The terms of its lower two bits, and of the rest.

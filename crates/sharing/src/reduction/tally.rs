@@ -24,9 +24,9 @@ pub fn answer_digest(answer: &[u8]) -> Digest {
 pub enum Finding {
     /// Fewer than 2t+1 have come whole.
     Short,
-    /// Those that came whole are near no polynomial, so one of them is a lie.
+    /// The answers that came whole are near no polynomial, so one of them is a lie.
     Foul,
-    /// They are near one polynomial.
+    /// The answers are near one polynomial.
     Near {
         /// 2t+1 senders whose answers lie on it.
         basis: PartySet,

@@ -16,7 +16,7 @@ pub(crate) struct Filers {
     pub cheats: BTreeSet<PublicKey>,
     /// The mask lots that have been seen in a tranche, with its books and the base before it.
     cut: BTreeMap<LotId, (BTreeSet<DealingId>, Option<LotId>)>,
-    /// Those of them that became a base.
+    /// The lots in `cut` that became a base.
     folded: BTreeSet<LotId>,
     losses: BTreeSet<(SessionId, usize)>,
     /// The revision that each seat last had.

@@ -28,7 +28,7 @@ pub(crate) struct KeptCheck {
     attempts: BTreeMap<LotId, tidewater_protocol::AttemptId>,
     /// Which banks were told to forget each night in earlier epochs. A vote in a closed one is posted in the next.
     told: BTreeMap<String, PartySet>,
-    /// Those that have voted so in this epoch, or whose decisions have come into its ledger.
+    /// The banks that have voted so in this epoch, or whose decisions have come into its ledger.
     forgetters: BTreeMap<String, PartySet>,
     /// The nights that have had a base.
     nights: BTreeMap<String, KeptNight>,

@@ -174,7 +174,8 @@ impl Masks {
         self.attempts().flat_map(|(opened, _)| opened)
     }
 
-    /// Those of each attempt, and whether it has screens and was followed through all of them.
+    /// The openings of each attempt, and whether it has screens and was followed through all of
+    /// them.
     fn attempts(&self) -> impl Iterator<Item = (Vec<(Opening, Vec<Column>)>, bool)> {
         let attempts = BTreeSet::from_iter(self.openings.keys().map(|at| (at.session, at.attempt)));
         attempts.into_iter().filter_map(|(session, attempt)| {
@@ -283,7 +284,8 @@ impl Masks {
     }
 }
 
-/// These columns as an opening lays them out: one for each precision, the lowest first.
+/// The extents of these columns as an opening lays them out: one for each precision, the lowest
+/// first.
 pub(super) fn by_precision(columns: &[Extent]) -> Vec<Extent> {
     let mut lens = BTreeMap::new();
     columns.iter().for_each(|it| *lens.entry(it.modulus).or_default() += it.len);

@@ -68,7 +68,7 @@ impl Draw {
         self.pick(&[proof, slips, anyone, starved])
     }
 
-    /// It tries every member in the end, and so an honest one.
+    /// Draws a filer, which tries every member in the end, and so an honest one.
     fn filer(&mut self, lanes: usize, cheat: Option<Cheat>, corrupt: PartySet) -> Filer {
         let mut via = Vec::from_iter(0..self.committee.n);
         via.shuffle(&mut self.dice);

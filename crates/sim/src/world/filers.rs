@@ -18,7 +18,8 @@ const ROUND: Duration = ms(1000);
 
 /// The filers of one night.
 pub(crate) struct Register {
-    /// It is here once some carrier has shown that the night has opened.
+    /// The night as a filer sees it. It is here once some carrier has shown that the night has
+    /// opened.
     pub form: Option<Form>,
     pub commands: Vec<Command>,
     proposal: tidewater_base::Digest,

@@ -101,8 +101,8 @@ fn lots_that_nobody_can_replay_leave_the_ledger_and_the_disk() -> Outcome {
     world.finish().map(drop)
 }
 
-/// Its first lots fall short, and what is added must not leave most of a lot's room idle. The night
-/// would then take a whole round of lots more.
+/// The night's first lots fall short, and what is added must not leave most of a lot's room idle.
+/// The night would then take a whole round of lots more.
 #[test]
 fn a_first_window_that_fell_short_is_filled_for_two_stretches() -> Outcome {
     for dice in [300_549, 1, 2, 3, 4, 5, 6, 7] {

@@ -131,7 +131,8 @@ fn beside_an_unapproved_night(resources: &Resources) -> Result<World, Breach> {
     Ok(world)
 }
 
-/// They need it for that one, as party 3 dies.
+/// The world of a night that party 0 has not approved. The others need party 0 for it, as party 3
+/// dies.
 fn needed_for_an_unapproved_night(resources: &Resources) -> Result<World, Breach> {
     let mut world = beside_an_unapproved_night(resources)?;
     world.play([Step::Crash(set([3]))])?;

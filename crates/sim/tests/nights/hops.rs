@@ -71,7 +71,7 @@ fn no_pending_book_is_given_up_before_the_cut_off_although_its_bank_is_dead_or_l
     Ok(())
 }
 
-/// Its slips have come, as on a thin link, and its shares come after the early votes.
+/// The book's slips have come, as on a thin link, and its shares come after the early votes.
 #[test]
 fn a_slow_book_whose_bank_is_in_reach_counts_if_it_arrives_by_the_cut_off() -> Outcome {
     use tidewater_protocol::{Request::In, Topic::Avss, avss::Topic::Delta};

@@ -23,7 +23,8 @@ fn second_attempt_without_party_0() -> Result<World, Breach> {
     Ok(world)
 }
 
-/// Its old shares would make it one more liar, and with t others could outvote the right ones.
+/// The member's old shares would make it one more liar, and with t others could outvote the right
+/// ones.
 #[test]
 fn a_member_that_holds_a_session_gives_no_shares_of_the_attempt_before() -> Outcome {
     second_attempt_without_party_0()?.finish().map(drop)

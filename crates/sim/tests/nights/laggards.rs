@@ -6,7 +6,7 @@ use tidewater_sim::{Machine, Milestone, Traffic};
 const LAGGARD: Party = 6;
 /// A hold is ended by the parties that it names, so this one also names a party that needs no blob.
 const WITHOUT_BLOBS: [Party; 2] = [5, LAGGARD];
-/// Its outcome has about 3,000 bytes.
+/// A program whose outcome has about 3,000 bytes.
 const LARGE: Program = Program { lanes: 1200, products: true, ..SUMS };
 
 fn has_result(world: &World, party: Party) -> bool {

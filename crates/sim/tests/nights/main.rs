@@ -92,7 +92,7 @@ fn long_night(n: usize, program: Program, cutoff: u64) -> Scenario {
     scenario
 }
 
-/// These parties have the best links, and lie from the start.
+/// The scenario with liars that have the best links, and lie from the start.
 fn with_liars(mut scenario: Scenario, liars: PartySet, how: How) -> Scenario {
     scenario.corrupt = liars;
     scenario.weather.quick = liars;

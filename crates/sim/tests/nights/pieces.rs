@@ -3,7 +3,7 @@
 use crate::*;
 use tidewater_protocol::{Offence, Request, Topic, avss};
 
-/// Its books have over ten pieces.
+/// A program whose books have over ten pieces.
 const LONG: Program = Program { lanes: 200, wide: true, bulky: true, ..SUMS };
 const CHEAT: Party = 3;
 const VICTIM: Party = 1;
@@ -32,7 +32,7 @@ fn receipt_of_a_slow_bank(lanes: usize) -> Outcome<Duration> {
     Ok(world.now())
 }
 
-/// Its peers ask for all pieces of either book at once.
+/// The bank's peers ask for all pieces of either book at once.
 #[test]
 fn a_slow_bank_needs_no_more_turns_for_a_longer_book() -> Outcome {
     let (short, long) = (receipt_of_a_slow_bank(40)?, receipt_of_a_slow_bank(200)?);

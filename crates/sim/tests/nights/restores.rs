@@ -53,7 +53,7 @@ fn a_night_ends_after_more_restarts_during_the_wait() -> Outcome {
     })
 }
 
-/// That is one fault more than t. Later it would be too late, as a repair needs 2t+1 holders.
+/// The wipe is one fault more than t. Later it would be too late, as a repair needs 2t+1 holders.
 #[test]
 fn a_night_ends_after_a_wipe_before_any_book_is_accepted() -> Outcome {
     for n in [4, 7] {
@@ -67,7 +67,7 @@ fn a_night_ends_after_a_wipe_before_any_book_is_accepted() -> Outcome {
     Ok(())
 }
 
-/// Its blocks reach nobody, so it cannot catch up.
+/// The party's blocks reach nobody, so it cannot catch up.
 #[test]
 fn a_party_that_is_catching_up_fetches_a_result_and_signs_nothing() -> Outcome {
     let mut world = World::new(Scenario::calm(4, 1, &[PRODUCTS; 2]));

@@ -7,7 +7,7 @@ use tidewater_protocol::{
 };
 use tidewater_sim::{Milestone, Traffic};
 
-/// It is corrupt only so that the checkers leave its books to each test.
+/// The bank under test. It is corrupt only so that the checkers leave its books to each test.
 const BANK: Party = 3;
 
 /// One run of a job.

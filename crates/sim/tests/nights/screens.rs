@@ -97,7 +97,8 @@ fn a_new_attempt_makes_at_once_what_the_last_had_counted() -> Outcome {
     world.finish().map(drop)
 }
 
-/// Those are the shares of 45 and 12 among 100. Its books travel in pieces.
+/// Seven and two of sixteen are about the shares of 45 and 12 among 100. Its books travel in
+/// pieces.
 #[test]
 fn a_night_of_sixteen_that_loses_seven_behind_a_screen_stalls_and_ends_once_two_return() -> Outcome
 {

@@ -217,7 +217,8 @@ fn a_lone_vote_to_abandon_and_t_deaths_at_any_moment_cost_no_result() -> Outcome
     Ok(())
 }
 
-/// Its peers erase their shares once they have the certificate, so it has nothing to wait for.
+/// The party's peers erase their shares once they have the certificate, so it has nothing to wait
+/// for.
 #[test]
 fn a_party_that_the_evaluation_leaves_behind_has_the_result_a_round_trip_later() -> Outcome {
     let mut world = World::new(Scenario::calm(7, 1, &[PRODUCTS]));

@@ -17,13 +17,13 @@ const SEEDS: u64 = 8;
 enum Fault {
     None,
     Dead,
-    /// It is killed after so many milliseconds, and stays down.
+    /// The party is killed after so many milliseconds, and stays down.
     Dies(u64),
-    /// Its engine sends so many bytes a second.
+    /// The party's engine sends so many bytes a second.
     Thin(u64),
-    /// Its messages pass only once in so many milliseconds, as if each sync took that long.
+    /// The party's messages pass only once in so many milliseconds, as if each sync took that long.
     SlowDisk(u64),
-    /// It is killed after so many milliseconds, and starts again at once.
+    /// The party is killed after so many milliseconds, and starts again at once.
     Killed(u64),
 }
 

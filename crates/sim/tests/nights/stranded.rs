@@ -169,7 +169,7 @@ fn a_party_past_its_ration_of_losses_still_says_what_it_lacks() -> Outcome {
     world.finish().map(drop)
 }
 
-/// Its repair begins again with the new attempt, and is slow.
+/// The party's repair begins again with the new attempt, and is slow.
 #[test]
 fn a_party_that_still_lacks_a_book_does_not_have_the_new_stock_made_again() -> Outcome {
     let mut world = stocked(300)?;

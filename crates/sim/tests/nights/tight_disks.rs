@@ -8,7 +8,7 @@ fn alone_and_in_company() -> [Scenario; 2] {
     [nights(&[(600, 10)]), nights(&[(600, 10), (1200, 900)])]
 }
 
-/// That disk is the budget, or only party 0 has so little.
+/// Two worlds, in which the least disk is the budget, or only party 0 has so little.
 fn tight(scenario: Scenario) -> [World; 2] {
     [everyone(4), set([0])].map(|small| on_least_disks(scenario.clone(), small, 0))
 }
@@ -199,7 +199,7 @@ fn a_correction_that_broke_off_after_a_small_disk_saved_it_holds_up_no_other() {
     }
 }
 
-/// Its largest night needs 22 kinds of stock, and only a few items of most.
+/// The seed's largest night needs 22 kinds of stock, and only a few items of most.
 #[test]
 fn a_small_stock_of_many_kinds_stays_within_its_estimate() -> Outcome {
     tidewater_sim::epochs::drawn(910_024, tidewater_sim::Mix::Disks, 4..=7).map(drop)

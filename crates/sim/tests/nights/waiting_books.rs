@@ -5,7 +5,7 @@ use crate::*;
 use tidewater_program::DiskNeeds;
 use tidewater_protocol::{Command, ledger::Dealing};
 
-/// Its disk is mostly books.
+/// A program whose disk is mostly books.
 pub const BOOKS: Program = Program { lanes: 6000, wide: true, bulky: true, ..SUMS };
 
 /// Nights with these cut-offs, which all banks approve at once and file for after so many seconds.
@@ -160,7 +160,7 @@ fn a_banks_own_figures_for_waiting_nights_stay_within_its_disk() -> Outcome {
     Ok(())
 }
 
-/// It may refuse to approve a night, but files in each that the others have opened.
+/// The bank may refuse to approve a night, but files in each that the others have opened.
 #[test]
 fn a_banks_own_figures_stay_within_a_lone_small_disk() -> Outcome {
     let (scenario, figures) = waiting_nights();

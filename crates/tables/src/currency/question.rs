@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 /// A question about the currency of a sample's amounts.
 pub struct Question {
-    /// Its text, to which the answer is yes or no.
+    /// The question's text, to which the answer is yes or no.
     pub text: String,
     /// What may name another currency. With that, no layout is made unless somebody answers.
     pub doubt: Option<String>,

@@ -155,7 +155,7 @@ struct UnreadColumn {
     is_remark: bool,
     /// The rows that say `All`, or `Total` among other words.
     named: MarkedRows,
-    /// Those that have no value.
+    /// The rows that have no value.
     bare: MarkedRows,
 }
 

@@ -19,7 +19,7 @@ const MAX_SLOTS: usize = 1 << 14;
 /// A row that may be a subtotal.
 #[derive(Clone, Copy)]
 pub(super) struct Found {
-    /// Its place among the amounts.
+    /// The row's place among the amounts.
     pub at: usize,
     /// Chance would give such a sum about once in 2 to this power.
     pub bits: f32,

@@ -44,11 +44,12 @@ const ID_BITS: f32 = 4.0;
 /// What the amounts say of one row. Each is zero, or the bits of a [`Found`].
 #[derive(Clone, Copy, Default)]
 struct RowEvidence {
-    /// It sums a run of rows.
+    /// The evidence that the row sums a run of rows.
     run: f32,
-    /// It sums all other rows of its cell, or the last of runs that each have their sum.
+    /// The evidence that the row sums all other rows of its cell, or the last of runs that each
+    /// have their sum.
     cell: f32,
-    /// It equals the row before or after it in its cell.
+    /// The evidence that the row equals the row before or after it in its cell.
     repeat: f32,
 }
 

@@ -33,9 +33,9 @@ const NEGATIVE: [&str; 3] = ["short", "sell", "sold"];
 
 /// A layout that was made from a sample.
 pub struct Draft {
-    /// Its text, with comments.
+    /// The layout's text, with comments.
     pub text: String,
-    /// Those comments, which say what the columns that it does not read may hold.
+    /// The comments of that text, which say what the columns that it does not read may hold.
     pub doubts: Vec<String>,
     /// What a person should confirm of its currency, unless the sample names that itself.
     pub question: Option<Question>,

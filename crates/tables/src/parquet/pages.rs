@@ -23,7 +23,8 @@ use std::{
 /// The format's numbers for kinds of page.
 const DATA_PAGES: [usize; 2] = [0, 3];
 const DICTIONARY_PAGE: usize = 2;
-/// Its numbers for the encodings that list all their lengths first. The second shares prefixes.
+/// The format's numbers for the encodings that list all their lengths first. The second shares
+/// prefixes.
 const WITH_LENGTHS: [usize; 2] = [6, 7];
 
 /// What a page's header claims.

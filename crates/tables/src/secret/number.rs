@@ -47,7 +47,7 @@ pub(crate) enum KeyFlaw {
     /// A spreadsheet has taken it for a number, and changed it.
     Respelled,
     Total,
-    /// It stands where the table seemed to have ended.
+    /// The row stands where the table seemed to have ended.
     Stray,
 }
 

@@ -41,7 +41,7 @@ impl Kernels {
         Self::Portable
     }
 
-    /// Those that this thread uses.
+    /// The kernels that this thread uses.
     pub(crate) fn chosen() -> Self {
         CHOSEN.get()
     }

@@ -66,7 +66,7 @@ pub(crate) struct Report {
 
 #[derive(Serialize)]
 struct Multiplications {
-    /// Those in the stock, by the kind of item, but for bundles.
+    /// The multiplications in the stock, by the kind of item, but for bundles.
     #[serde(flatten)]
     stock: BTreeMap<&'static str, u64>,
     /// Products that share masks.

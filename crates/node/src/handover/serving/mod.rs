@@ -38,7 +38,7 @@ pub(super) enum End {
     Switch(Box<Epoch>),
     /// The roster in service goes on, now with the epochs that lead to it.
     Proven(Vec<Epoch>),
-    /// It goes on after a test run of this release.
+    /// The roster in service goes on after a test run of this release.
     Test(u32, TestOrder),
     /// This release takes the folder over.
     Release(u32),

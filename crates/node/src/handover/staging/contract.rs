@@ -26,7 +26,7 @@ pub(super) fn probe(folder: &Path) -> Vec<&OsStr> {
     [&words[..], &[folder.as_ref()]].concat()
 }
 
-/// Those that make a test run for a folder, in a scratch folder that does not exist yet.
+/// The arguments that make a test run for a folder, in a scratch folder that does not exist yet.
 pub(super) fn test_run<'a>(folder: &'a Path, scratch: &'a Path) -> Vec<&'a OsStr> {
     let words = ["upgrade", "test-run", "--folder"].map(OsStr::new);
     [&words[..], &[folder.as_ref(), "--scratch".as_ref(), scratch.as_ref()]].concat()
@@ -69,9 +69,9 @@ pub struct TestOrder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "kebab-case")]
 pub enum TestEvent {
-    /// It serves with a quorum.
+    /// The test run serves with a quorum.
     Linked,
-    /// It has every result, and stays for the others for a minute at most.
+    /// The test run has every result, and stays for the others for a minute at most.
     Passed,
 }
 

@@ -8,7 +8,8 @@ use crate::{
 use tidewater_base::{Committee, Manifest};
 use tidewater_protocol::membership::{Obstacle, TestEnd, UpgradeProgress};
 
-/// Those that are not ready count among the t, so by default they may use up only a third of that.
+/// How many members must be ready for a switch, by default. Those that are not ready count among
+/// the t, so by default they may use up only a third of that.
 pub(super) fn default_need(committee: Committee) -> usize {
     committee.n - committee.t() / 3
 }

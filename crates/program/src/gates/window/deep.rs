@@ -62,7 +62,7 @@ pub(super) fn most_leaves(base: Modulus) -> usize {
 
 pub(in crate::gates) struct DeepWindow {
     frame: Frame,
-    /// Its two blinds are for N² and for Z.
+    /// The window's two blinds are for N² and for Z.
     blinding: Blinding,
     /// The rows of leaves below the top one.
     rows: usize,

@@ -58,7 +58,8 @@ enum DraftPhase {
     /// The log has yet to name it.
     Posting,
     Chasing(DealingId, Chase),
-    /// It is complete. An input's Δ are kept for the slow, as they are dear to compute again.
+    /// The dealing is complete. An input's Δ are kept for the slow, as they are dear to compute
+    /// again.
     Complete,
 }
 
@@ -74,7 +75,7 @@ struct Unfinished {
 
 /// An input that is dealt.
 struct Dealt {
-    /// That of a long book has lists in place of its Δ.
+    /// The dealing itself. That of a long book has lists in place of its Δ.
     dealing: dealing::Dealing,
     slips: BTreeMap<Party, Bytes>,
     /// What computes the pieces of a long book.

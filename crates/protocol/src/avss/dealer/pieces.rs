@@ -41,7 +41,7 @@ pub(super) struct PieceOrders {
 struct Making {
     since: Duration,
     count: usize,
-    /// It has nothing if a piece is not in its list.
+    /// The pieces that are being made. The result is nothing if a piece is not in its list.
     pieces: ChoreResult<Option<Vec<(PieceOrder, Bytes)>>>,
 }
 
@@ -49,7 +49,7 @@ struct Making {
 pub(super) enum PieceDelivery {
     Ready(Bytes),
     Ordered,
-    /// It has had that piece, or has too many on order.
+    /// Nothing, since the asker has had that piece, or has too many on order.
     Refused,
 }
 

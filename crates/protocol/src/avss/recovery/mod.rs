@@ -51,10 +51,10 @@ struct MissingShares {
 
 /// The repair that this party is decoding.
 struct Mending {
-    /// Its latest lot.
+    /// The repair's latest lot.
     lot: LotId,
     inputs: Vec<DealingId>,
-    /// Its shares: each column of each input in turn.
+    /// The repaired shares: each column of each input in turn.
     shares: Vec<Column>,
     /// The answers that are awaited, by number. Short inputs all come in one, and long ones in a piece each.
     decoders: BTreeMap<usize, Decoder>,

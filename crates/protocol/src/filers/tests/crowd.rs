@@ -14,7 +14,7 @@ const SEEDED: Range<Party> = 0..33;
 
 struct Crowd {
     bench: Bench,
-    /// They ack no book.
+    /// The members that ack no book.
     holdouts: PartySet,
     seats: Range<u32>,
 }

@@ -398,7 +398,7 @@ fn a_loss_takes_its_authors_votes_off_the_incomplete_books_and_drops_its_own() {
     assert!(!rig.filers().is_complete(pending));
 }
 
-/// Its author erased that fragment when the ack came.
+/// The vote's author erased that fragment when the ack came.
 #[test]
 fn a_late_vote_for_a_cancelled_blob_does_not_count_for_the_one_after_a_loss() {
     let mut rig = Rig::new();

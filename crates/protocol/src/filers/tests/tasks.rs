@@ -35,7 +35,7 @@ impl Member {
         Self::at(rig, Station::new(&rig.bench, me))
     }
 
-    /// It keeps only its disk.
+    /// The member after a restart, with only its disk.
     fn restarted(self, rig: &Rig) -> Self {
         let mut station = Station::new(&rig.bench, self.station.me);
         station.disk = self.station.disk;
@@ -218,7 +218,7 @@ fn a_crowds_votes_go_a_few_at_a_time_while_half_of_the_logs_ration_is_used() {
     assert_eq!(cast(&mut station).len() as u64, CROWD);
 }
 
-/// It stays in the tranche as an upheld dealing, and its filer is honest.
+/// The book stays in the tranche as an upheld dealing, and its filer is honest.
 #[test]
 fn a_book_that_its_carrier_spoilt_is_never_exposed() {
     let mut rig = Rig::new();
@@ -235,7 +235,7 @@ fn a_book_that_its_carrier_spoilt_is_never_exposed() {
     assert!(rig.dealing(id).upheld && !matches!(answer, Serve::Now(_)));
 }
 
-/// Its key would give t liars the share that they lack of an honest book.
+/// The member's key would give t liars the share that they lack of an honest book.
 #[test]
 fn a_member_that_finds_junk_dispersed_complains_without_its_key() {
     let mut rig = Rig::new();
@@ -371,7 +371,7 @@ fn no_book_is_adopted_under_another_label_or_in_anothers_seat() {
     assert!(is_adopted(&mut rig, book.docket.posted(), &book));
 }
 
-/// Its proof could fail here, and a proof that fails can show a figure.
+/// The book's proof could fail here, and a proof that fails can show a figure.
 #[test]
 fn a_book_from_a_release_that_proves_otherwise_is_never_adopted() {
     let mut rig = Rig::new();

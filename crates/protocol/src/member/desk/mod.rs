@@ -39,7 +39,7 @@ pub(crate) struct Consent {
 /// A session's estimate, held against this party's resources.
 struct Weight {
     needs: Footprint,
-    /// It is unknown again when the resources change.
+    /// Whether this party can afford the session. It is unknown again when the resources change.
     is_affordable: Option<bool>,
 }
 
@@ -50,7 +50,7 @@ pub(crate) struct Desk {
     filings: BTreeMap<String, Filings>,
     /// The names in `filings`, but for the sessions that [rest](crate::context::rest).
     awake: BTreeSet<String>,
-    /// Its decisions when it last had the terms of all that they approve.
+    /// The bank's decisions when it last had the terms of all that they approve.
     taken_up: Option<OwnDecisions>,
     receipts: OwnReceipts,
     resources: Resources,

@@ -116,7 +116,7 @@ enum State {
 /// What the dealer needs of the newest submission.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Draft {
-    /// Its entry's.
+    /// The number of the submission's entry.
     number: u32,
     proposal: Digest,
     pub revision: Revision,

@@ -24,7 +24,7 @@ use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
 pub enum Step<'a, 'b> {
     /// The key and the noise of an encrypted book.
     Randomness(&'a mut Randomness),
-    /// Its ciphertext.
+    /// The book's ciphertext.
     Text(&'a mut Column),
     /// Each party's strip of that, of which only the digest is kept.
     Strips(&'a mut [Column]),
@@ -32,7 +32,7 @@ pub enum Step<'a, 'b> {
     Checks(&'a mut Column),
     /// The polynomials of the tree of this number.
     Rows(usize, &'a mut Rows),
-    /// Its leaves.
+    /// The leaves of the tree of this number.
     Leaves(usize, &'a mut [Digest]),
     /// The challenge that follows the first tree.
     Challenge(&'a mut [u8; 32]),

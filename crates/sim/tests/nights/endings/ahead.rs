@@ -217,7 +217,7 @@ fn a_warrant_outlasts_a_restart() -> Outcome {
     stage.ends(Ending::Result, 0..3)
 }
 
-/// It takes the poll, a quorum of answers, and the silence of those that keep a warrant.
+/// Regaining one takes the poll, a quorum of answers, and the silence of those that keep a warrant.
 #[test]
 fn signers_that_are_restored_in_turn_each_regain_a_warrant() -> Outcome {
     let mut stage = Stage::among_four()?;
@@ -239,7 +239,7 @@ fn a_party_that_has_answered_a_poll_does_not_sign_ahead() -> Outcome {
     stage.ends(Ending::Abandoned, 0..2)
 }
 
-/// Their backups have no outcome, and none comes with the warrants that they are shown.
+/// The signers' backups have no outcome, and none comes with the warrants that they are shown.
 #[test]
 fn a_warrant_ends_a_poll_only_once_it_is_kept_with_its_outcome() -> Outcome {
     let mut stage = Stage::new(Scenario::calm(4, 1, &[SUMS]), PartySet::default())?;
