@@ -148,7 +148,8 @@ impl Declarations {
 pub struct AxisDeclaration {
     /// Its name.
     pub name: String,
-    /// The axis's length if the source fixes one. It then has no labels, and positions count from 0.
+    /// The axis's length if the source fixes one. It then has no labels, and positions count
+    /// from 0.
     pub len: Option<usize>,
     /// An earlier axis whose labels or length it takes.
     pub like: Option<String>,
