@@ -81,12 +81,13 @@ impl Pursuit {
     }
 
     /// Each liar that is asked could park all but the last part of an answer of the greatest length.
-    /// So the largest is dropped while they take more than two would. It gets another turn, and
-    /// turns grow longer, so an honest peer finishes in the end.
+    /// So the largest is dropped while they take more than two would, unless it is the newest peer's.
+    /// It gets another turn, and turns grow longer, so an honest peer finishes in the end.
     fn make_room(&mut self, cx: &mut Cx, request: &Request, max_len: usize) {
         let parked = cx.io.asking.parked(request);
         let is_full = parked.clone().map(|(_, bytes)| bytes).sum::<usize>() > 2 * max_len;
-        if let Some((largest, _)) = parked.max_by_key(|(_, bytes)| *bytes).filter(|_| is_full) {
+        let earlier = parked.filter(|(it, _)| self.asked.contains(*it) && Some(*it) != self.newest);
+        if let Some((largest, _)) = earlier.max_by_key(|(_, bytes)| *bytes).filter(|_| is_full) {
             self.asked.remove(largest);
             self.evictions += 1;
             cx.again();

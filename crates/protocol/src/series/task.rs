@@ -27,6 +27,10 @@ const MAX_HELD: usize = 4;
 /// The bytes of a series' publications that are kept for reviews. They are in no session's charge, so they must
 /// stay small beside any disk. All of the usual size fit.
 pub(super) const MAX_LISTED_BYTES: usize = MAX_HELD * MAX_TABLES;
+/// The bytes of the awaited deposits that are fetched at once. Each has an honest holder, so the others' turn comes.
+const MAX_AWAITED_BYTES: usize = MAX_TABLES;
+/// The memory for all deposits' unfinished answers. Those for the awaited ones take at most half of it.
+const MAX_PARKED_BYTES: usize = 4 * MAX_AWAITED_BYTES;
 /// A test run tries each series on its tables, so no version comes from this long before.
 const BEFORE_A_SWITCH: Duration = Duration::from_secs(600);
 const TOO_LARGE: &str = "its night needs more disk or memory than a quorum's nodes have";
@@ -47,9 +51,16 @@ pub(crate) struct Editor {
     /// The same for each bank's deposits.
     deposits_rest_until: BTreeMap<String, Duration>,
     /// The searches for deposits, by their numbers.
-    deposit_pursuits: BTreeMap<u64, Pursuit>,
+    deposit_pursuits: BTreeMap<u64, DepositPursuit>,
     /// The number of the last deposit at its first turn. A later one has its quorum without this party's lost disks.
     last_awaited: Option<u64>,
+}
+
+struct DepositPursuit {
+    pursuit: Pursuit,
+    since: Duration,
+    /// Whether this party has not caught up without it.
+    is_awaited: bool,
 }
 
 struct CheckChore {
@@ -225,7 +236,8 @@ impl Editor {
         let last_awaited = *self.last_awaited.get_or_insert(deposits.count);
         let is_lacking = |it: &Arc<Deposit>| !self.stored.contains(&it.digest);
         self.deposit_pursuits.retain(|number, _| deposits.all.get(number).is_some_and(is_lacking));
-        let mut kept = Vec::new();
+        self.make_room(cx);
+        let (mut kept, mut awaited_bytes) = (Vec::new(), 0);
         for (&number, deposit) in &deposits.all {
             let is_holder = deposit.holders.contains(bank);
             let is_awaited = deposit.is_secure && (is_holder || number <= last_awaited);
@@ -233,7 +245,11 @@ impl Editor {
             let owes_word = !is_holder && cx.ledger.takes_decisions();
             let len = self.len(cx, deposit.digest);
             self.lacks_listed |= is_awaited && (len.is_none() || owes_word);
+            awaited_bytes += if is_awaited && len.is_none() { deposit.len } else { 0 };
             match len {
+                None if is_awaited && awaited_bytes > MAX_AWAITED_BYTES => {
+                    self.deposit_pursuits.remove(&number);
+                }
                 None => self.fetch_deposit(cx, number, deposit, is_awaited),
                 // Its owner has lied. Shorter tables are kept, or they would be fetched again and again.
                 Some(len) if len > deposit.len => continue,
@@ -246,6 +262,32 @@ impl Editor {
             kept.push(deposit.digest);
         }
         kept
+    }
+
+    /// Ends the searches whose unfinished answers do not fit in memory, since liars may never finish theirs. Those for
+    /// deposits that may have no honest holder go first, and of those the oldest. Each then needs another turn.
+    fn make_room(&mut self, cx: &Cx) {
+        let (deposits, t) = (&cx.ledger.deposits.all, cx.committee.t());
+        let mut ranked = Vec::from_iter(self.deposit_pursuits.iter().map(|(number, it)| {
+            (it.is_awaited, deposits[number].holders.len() > t, it.since, *number)
+        }));
+        ranked.sort_unstable();
+        let mut room = MAX_PARKED_BYTES;
+        for (.., number) in ranked.into_iter().rev() {
+            let Deposit { digest, len, owners, .. } = &*deposits[&number];
+            let request = Request::Deposit(*digest, *len);
+            let parked = cx.io.asking.parked(&request).map(|(_, bytes)| bytes).sum();
+            if let Some(left) = room.checked_sub(parked) {
+                room = left;
+                continue;
+            }
+            self.deposit_pursuits.remove(&number);
+            // A search that began again at once would keep the answers.
+            for owner in owners {
+                let until = self.deposits_rest_until.entry(owner.clone()).or_default();
+                *until = (*until).max(cx.now() + rest(cx, 0));
+            }
+        }
     }
 
     /// Asks a deposit's holders for it. Liars may deposit again and again, so one that is not awaited takes an owner's turn.
@@ -269,9 +311,11 @@ impl Editor {
         let holds =
             |party: &usize| deposit.holders.contains(&cx.identity.roster.cards()[*party].name);
         let holders = cx.others().iter().filter(holds).collect();
-        let (pursuit, request) =
-            (self.deposit_pursuits.entry(number).or_default(), Request::Deposit(digest, len));
-        if let Some(found) = pursuit.answer(cx, request, holders, len, hashing_to(digest)) {
+        let new = DepositPursuit { pursuit: Pursuit::default(), since: cx.now(), is_awaited };
+        let own = self.deposit_pursuits.entry(number).or_insert(new);
+        own.is_awaited = is_awaited;
+        let request = Request::Deposit(digest, len);
+        if let Some(found) = own.pursuit.answer(cx, request, holders, len, hashing_to(digest)) {
             self.save(cx, digest, found);
         }
     }

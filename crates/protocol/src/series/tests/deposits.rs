@@ -23,12 +23,12 @@ fn ordered(rig: &mut Rig, label: &str) -> (Request, Document) {
     (Request::Deposit(digest, document.0.len()), document)
 }
 
-/// Gives bank 0 an order with these tables, under a prefix of their own.
-fn order_other(rig: &mut Rig, tables: Digest) -> String {
+/// Gives a bank an order with these tables, under a prefix of their own.
+fn order_other(rig: &mut Rig, bank: usize, tables: Digest) -> String {
     let prefix = format!("n{}", tables.0[0]);
     let order = Order { document: tables, terms: rig.terms.id(), tables: Some(tables) };
     let decision = Decision::start(Revision::FIRST, Value::Order(order));
-    assert_eq!(rig.bench.decide(0..1, Subject::Order(prefix.clone()), decision), None);
+    assert_eq!(rig.bench.decide([bank], Subject::Order(prefix.clone()), decision), None);
     prefix
 }
 
@@ -114,7 +114,7 @@ fn liars_words_on_a_banks_short_tables_hold_up_none_of_its_long_ones() {
     let (mut station, mut editor) = started(&rig, 6);
     for number in 1..MAX_ORDERS as u8 {
         let tables = Digest([number; 32]);
-        let prefix = order_other(&mut rig, tables);
+        let prefix = order_other(&mut rig, 0, tables);
         for vote in [Vote::Deposit(tables, MAX_TABLES), Vote::HoldsDeposit(number.into())] {
             let vote = crate::Vote::Series(prefix.clone(), vote);
             assert_eq!(rig.bench.commit([(5, vote)]), [Rejected::WrongPhase]);
@@ -152,6 +152,75 @@ fn a_false_length_gets_no_honest_word_and_keeps_no_longer_tables() {
     }
 }
 
+#[test]
+fn liars_that_leave_their_answers_unfinished_do_not_crowd_out_an_honest_one() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let (request, document) = ordered(&mut rig, "ten a MiB.");
+    assert_eq!(rig.cast(0..5, Vote::HoldsDeposit(1)), []);
+    let (mut station, mut editor) = started(&rig, 6);
+    for liar in 0..2 {
+        station.hear_parts(liar, &request, &document.0, 0..6);
+        turn(&mut station, &rig, &mut editor);
+        station.now += Duration::from_secs(4);
+        turn(&mut station, &rig, &mut editor);
+    }
+    for part in 0..11 {
+        assert!(station.asks(request.clone()).contains(2), "it was dropped after {part} parts");
+        station.hear_parts(2, &request, &document.0, part..part + 1);
+        turn(&mut station, &rig, &mut editor);
+    }
+    assert!(DOCUMENTS.contains(&mut station.disk, &document.digest()));
+}
+
+/// Gives a bank a deposit of the greatest length, of which these banks say that they hold it.
+fn deposit_largest(rig: &mut Rig, owner: usize, holders: Range<usize>) -> Request {
+    let number = rig.bench.ledger.deposits.count + 1;
+    let tables = Digest([number as u8; 32]);
+    let prefix = order_other(rig, owner, tables);
+    let vote = |vote| crate::Vote::Series(prefix.clone(), vote);
+    assert_eq!(rig.bench.commit([(owner, vote(Vote::Deposit(tables, MAX_TABLES)))]), []);
+    assert_eq!(rig.bench.commit(holders.map(|bank| (bank, vote(Vote::HoldsDeposit(number))))), []);
+    Request::Deposit(tables, MAX_TABLES)
+}
+
+/// The first deposit has an honest holder, and each of the others only a liar.
+#[test]
+fn unfinished_answers_for_all_deposits_take_at_most_a_gib_and_liars_lose_theirs_first() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let (mut station, mut editor) = started(&rig, 6);
+    let largest = bytes::Bytes::from(vec![0; MAX_TABLES]);
+    let mut requests = Vec::new();
+    let of_liars = [4, 5, 4, 5, 4, 5].map(|liar| (liar, liar..liar + 1));
+    for (owner, holders) in [(0, 0..3)].into_iter().chain(of_liars) {
+        station.now += Duration::from_secs(300);
+        requests.push((owner, deposit_largest(&mut rig, owner, holders)));
+        turn(&mut station, &rig, &mut editor);
+    }
+    for (owner, request) in &requests {
+        station.hear_parts(*owner, request, &largest, 0..255);
+        turn(&mut station, &rig, &mut editor);
+        let mib = station.io.asking.arriving(|_| true);
+        assert!(mib <= 1024, "unfinished answers take {mib} MiB");
+    }
+    let is_parked = |(_, request): &(_, Request)| station.io.asking.parked(request).count() > 0;
+    let kept = Vec::from_iter(requests.iter().map(is_parked));
+    assert_eq!(kept, [true, false, false, false, true, true, true]);
+}
+
+#[test]
+fn a_restored_member_fetches_the_longest_deposits_in_turn() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let [first, second] = [0, 1].map(|owner| deposit_largest(&mut rig, owner, 0..5));
+    let (mut station, mut editor) = started(&rig, 6);
+    assert_eq!(station.owed(), [(0, first)]);
+
+    let ending = Decision::end(Revision::FIRST);
+    assert_eq!(rig.bench.decide(0..1, Subject::Order("n1".into()), ending), None);
+    turn(&mut station, &rig, &mut editor);
+    assert_eq!(station.owed(), [(0, second)]);
+    assert!(!editor.is_current(&rig.bench.ledger));
+}
+
 /// The member has the tables already, as fetching them would hash 2 GiB.
 #[test]
 fn one_banks_long_tables_stay_within_the_room_for_its_records() {
@@ -162,7 +231,7 @@ fn one_banks_long_tables_stay_within_the_room_for_its_records() {
     for number in 1..=MAX_ORDERS as u8 {
         let tables = Digest([number; 32]);
         DOCUMENTS.put_bytes(&mut station.disk, &tables, largest.clone());
-        let prefix = order_other(&mut rig, tables);
+        let prefix = order_other(&mut rig, 0, tables);
         let vote = |vote| crate::Vote::Series(prefix.clone(), vote);
         rejected.extend(rig.bench.commit([(0, vote(Vote::Deposit(tables, MAX_TABLES)))]));
         rig.bench.commit((0..5).map(|bank| (bank, vote(Vote::HoldsDeposit(number.into())))));
