@@ -261,6 +261,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [review-of-networks](review-of-networks.md) | Tunnels, gateways, proxies, balancers and runs of losses | Liars could stall an honest relay, `doctor` did not ask for doors, and the security review promised too much of a proxy. | Fixed |
 | [review-of-the-reserve](review-of-the-reserve.md) | Repairs in stages, shared blobs, the borrowed window, orders' deposits, the check of publications and the item `Parity` | No wrong answer or leak. A liar could keep a lone order from becoming secure, and deposits are loosely bounded. | All are [fixed](deposits.md) |
 | [review-of-the-last-tests](review-of-the-last-tests.md) | The last changed tests, the audit log's notes, the routes that read, and filers at a gateway and on the uplink | No bug in the product. One test depended on real time, and two had gained a retry. | Those are mended, and the entry names what is milder |
+| [review-of-the-last-changes](review-of-the-last-changes.md) | Deposits, the cheaper secret keys, admission, tunnels, the block that waits and restless members | No wrong answer or leak. Liars' unfinished answers could keep a member from a deposit, and fill its memory. | Fixed, and the entry names what remains |
 | [test-of-encrypted-books](test-of-encrypted-books.md) | Encrypted books on 16 real nodes, with faults, backups and the switch from 0.5.0 | Every night was exact. A folder of 0.5.0 lacked `filer night` after the switch. | The entry names what was not tried |
 | [test-of-release-7](test-of-release-7.md) | The manual's first tasks, and seven real nodes with liars, a publisher, filers, a reader, lost disks, new rosters and the switch from 0.5.0 | Every result was exact. A night that no bank had approved by its cut-off never opened. | The manual now says so, and the entry names what was not tried |
 | [test-of-the-register](test-of-the-register.md) | The bounds of long books, and two series of a register on four real nodes | Every night was exact. The reserved disk failed in two ways. | One is fixed, and the other is known issue 160 |

@@ -55,6 +55,8 @@ An order of release 6 has a whole record and, at first, no deposit. If the recor
 - It waits only for those that existed at its start, or that it holds. A liar can end those, but add none.
 - An honest bank's fetch waits only for the turns of that bank's own deposits. A false word adds one peer to ask.
 
+[A second reading](review-of-the-last-changes.md) found that liars' unfinished answers broke the first of these, which is fixed, and a gap in the first two steps above.
+
 If more than t fail, all honest holders can lose their disks. The members then report that they lack tables until the order is set again or cleared, or its bank is removed. That stops no night. A holder that moves to a new folder counts as a lost disk.
 
 ## Not done
