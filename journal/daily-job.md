@@ -32,3 +32,17 @@ A name that no order stands for stays `not-found`, so that a slip fails at once.
 | Two nodes are paused across the cut-off of a night that waits for them, and their jobs exit 4 | Past the cut-off nothing was `not-yet` | It is for as long as the order would join. A paused node has not seen the others' approvals, so those cannot decide |
 | After a lost disk the job exits 4, or replaces the saved report with one that has no warnings | The lost order was "no order", and the node's report was taken for the better | It waits for `recover`, and keeps the fuller report. It says how long it has waited, or past midnight it would file in the next night |
 | A quorum cancels a night before it opens, and the last bank's job never ends | Votes end only a night that has opened | Past the cut-off, more than t cancellations end the wait |
+
+## A night that no bank approved
+
+If all nodes are down from a night's time of approval until its cut-off, it never opens. That is by design: past the cut-off an order only joins others, and a simulated test holds it to that. But the jobs said "try again shortly" for a week. The options were weighed by reading, and only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Orders approve every missed night | A week's outage would open a week of nights that nobody meant to run, or that the banks have run under other names |
+| A waiting job makes its order owe the night | One approval draws in every other order, so a token that may only submit could open any night of the week. The night would close on a quorum's books, just when the last banks are still coming back. And a session that reads the series stops waiting for an unapproved night at its cut-off |
+| The job exits 4 | A node that was paused has not seen the others' approvals, as above. The job would also have to be started again after the banks' step |
+| **The job waits on, and says what the node has seen and which step runs the night** | Chosen. A new cut-off gives every bank time, and no order can choose one that all would agree on |
+
+A waiting command had printed only its first cause, and `submit` kept its first refusal, so a job from before the outage would never have shown the step. It now prints each new cause of `not-yet`.
+The test is `test_a_night_that_no_bank_approved_in_time_is_named_with_the_step_that_runs_it`.

@@ -56,7 +56,7 @@ In each switch one bank staged only afterwards, and one filer kept the client of
 
 ## What did not hold
 
-**A night that no bank has approved by its cut-off never opens.** The switch's test run took 80 s, and so covered the whole minute in which one night could be approved. Four banks that are all down for that minute show the same, with 0.5.1 too. A standing order only joins a missed night that another bank has approved. The manual had said so until it was rewritten, and now does again. A quorum can approve it by hand with a new cut-off, and it then took a book. A daily series meets this only if all banks are down for the 12 hours before a cut-off. `night` and `submit` still say "try again shortly" for seven days, and `status` did not name that night.
+**A night that no bank has approved by its cut-off never opens.** The switch's test run took 80 s, and so covered the whole minute in which one night could be approved. Four banks that are all down for that minute show the same, with 0.5.1 too. A standing order only joins a missed night that another bank has approved. The manual had said so until it was rewritten, and now does again. A quorum can approve it by hand with a new cut-off, and it then took a book. A daily series meets this only if all banks are down for the 12 hours before a cut-off. `night` and `submit` said "try again shortly" for seven days, and `status` did not name that night. They [now name the step](daily-job.md#a-night-that-no-bank-approved).
 
 Two things cost only time.
 

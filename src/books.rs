@@ -221,14 +221,21 @@ impl Submit {
             let limit = patience.for_sending(bytes).saturating_sub(start.elapsed());
             let node = node.clone().within(limit).with_revision(revision).resending(resent);
             // The wait for a night or for `recover` may take hours, and a book is large.
-            if let Some((refusal, due)) = early.take() {
-                let is_early = || match node.session(&self.session) {
+            if let Some((mut refusal, due)) = early.take() {
+                let is_early = |refusal: &mut Problem| match node.session(&self.session) {
                     Ok(progress) => {
                         matches!(progress, Progress::Running(it) if !it.approved && it.phase <= Phase::Open)
                     }
+                    // Why the night is not there may have changed since.
+                    Err(ClientError::Refused(newer))
+                        if newer.code == Code::NotYet && refusal.may_count.is_none() =>
+                    {
+                        *refusal = newer;
+                        true
+                    }
                     Err(error) => error.is_transient(),
                 };
-                if Instant::now() < due || refusal.code == Code::NotYet && is_early() {
+                if Instant::now() < due || refusal.code == Code::NotYet && is_early(&mut refusal) {
                     early.set(Some((Problem::clone(&refusal), due)));
                     return Err(ClientError::Refused(refusal));
                 }

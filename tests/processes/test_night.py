@@ -311,6 +311,34 @@ def test_a_result_that_is_to_come_and_one_that_never_will_have_two_codes(
     assert soon(lambda: alder.run("result", "monday").returncode == REFUSED, PATIENCE)
 
 
+def test_a_night_that_no_bank_approved_in_time_is_named_with_the_step_that_runs_it(
+    consortium: Consortium,
+) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    book, cutoff = consortium.book("300.00"), soon_in(90)
+    name, step = set_order(consortium, nodes, cutoff), "the same new `--cutoff`"
+    said = consortium.write("said.txt", "")
+    with said.open("w") as stderr:
+        early = subprocess.Popen(alder.command("submit", name, book), stderr=stderr)
+    try:
+        assert soon(lambda: "at the earliest" in said.read_text(), PATIENCE)
+        each(Node.kill, nodes)
+        assert soon(lambda: datetime.now(UTC) > cutoff, 90)
+        start(nodes)
+
+        for client in ("command", "python"):
+            Job(client, birch, book, "--timeout", 5).ends(UNAVAILABLE, step)
+        assert soon(lambda: step in said.read_text(), PATIENCE)
+        assert f"no approval in time for {name}" in birch.ok("status")
+
+        terms = [*consortium.clearing, "--cutoff", f"{soon_in(600).astimezone(UTC):%FT%TZ}"]
+        each(lambda node: node.ok("approve", name, *terms, "--yes"), nodes)
+        assert early.wait(PATIENCE) == 0, said.read_text()
+    finally:
+        early.kill()
+    assert "no approval in time" not in birch.ok("status")
+
+
 def test_the_manuals_daily_job_runs(consortium: Consortium) -> None:
     setup, job, correction = blocks("guides/timetables")
     nodes, cutoff = consortium.found(), soon_in(45)

@@ -281,7 +281,7 @@ impl Context {
     ) -> Result<T> {
         let timeout = patience.duration();
         let start = Instant::now();
-        let mut warned = false;
+        let mut warned = None;
         loop {
             let left = timeout.saturating_sub(start.elapsed());
             let (limit, began) = (left.saturating_add(LAST_ANSWER), Instant::now());
@@ -300,9 +300,15 @@ impl Context {
                     return Err(error);
                 }
                 Err(error) => {
-                    if !warned && !self.json && start.elapsed() > 2 * POLL {
-                        eprintln!("still trying: {}", printable(&error.to_string()));
-                        warned = true;
+                    // A wait for a night may take hours, and come to need a person.
+                    let code = error.downcast_ref().and_then(ClientError::code);
+                    let cause = error.to_string();
+                    let is_news = warned
+                        .as_ref()
+                        .is_none_or(|last| code == Some(Code::NotYet) && *last != cause);
+                    if is_news && !self.json && start.elapsed() > 2 * POLL {
+                        eprintln!("still trying: {}", printable(&cause));
+                        warned = Some(cause);
                     }
                     thread::sleep(RETRY_PAUSE);
                 }

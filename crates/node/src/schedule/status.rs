@@ -9,14 +9,17 @@ use crate::{
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Digest;
 use tidewater_protocol::{
-    Phase,
+    Cutoff, Phase,
+    decisions::Subject,
     orders::{LATEST_JOIN_S, LOOK_BACK_S, Remark},
-    series::Signer,
+    series::{Series, Signer},
 };
 
 const PENDING: &str = "a change of this order waits for the ledger";
 const NO_TABLES: &str = "it waits for a publication, and for `schedule review` at more banks than can be faulty. As many can \
      give their own tables to `schedule set` instead";
+const BY_HAND: &str = "each bank gives `tidewater approve` its name, its terms and the same new `--cutoff`, or skips it \
+     with `tidewater cancel`";
 
 impl Standing {
     /// [`Standing::next`], but for sessions that have their results, or that this bank or a quorum has cancelled.
@@ -44,6 +47,41 @@ impl Standing {
         let extended_s = view.session(&name).and_then(|session| session.extended_to);
         let cutoff_unix_s = extended_s.unwrap_or(cutoff_unix_s);
         (cutoff_unix_s <= now_s).then_some(MissingNight { name, cutoff_unix_s })
+    }
+
+    /// Whether a night of this order's has passed with no sign of an approval. No order is the first to give one then.
+    fn is_missed(&self, view: &NodeView, night: &Scheduled, now_s: u64) -> bool {
+        let (engine, name, cutoff_s) = (&view.engine, &night.name, night.cutoff_unix_s);
+        let is_offered =
+            engine.approvals.iter().any(|it| it.name == *name && it.cutoff == Cutoff::At(cutoff_s));
+        let callers = |it: &Series| engine.series.decisions.callers(name, it.terms);
+        let is_called = view.followed(self).map_or(0, callers) > 0
+            || engine.decisions.in_force(&Subject::Due(name.clone())).is_some();
+        let is_known = view.session(name).is_some()
+            || view.order_view().has_run(name)
+            || engine.carried.contains_key(name)
+            || view.ran_earlier(name)
+            || view.is_passed_over(name);
+        view.is_in_force(self)
+            && (self.since_unix_ms / 1000 + 1..=now_s).contains(&cutoff_s)
+            && !(is_offered || is_called || is_known)
+    }
+
+    /// What to say of the nights since this order's last result that no bank has approved, if there are any.
+    fn missed(&self, view: &NodeView, next: &Scheduled, now_s: u64) -> Option<String> {
+        let last = self.last_delivered(view, next);
+        let mut nights = self.due_between(now_s.saturating_sub(LATEST_JOIN_S), now_s);
+        nights.retain(|it| Some(&*it.name) > last && self.is_missed(view, it, now_s));
+        let names = match &nights[..] {
+            [] => return None,
+            [night] => night.name.clone(),
+            [first, .., last] => {
+                format!("{} nights from {} to {}", nights.len(), first.name, last.name)
+            }
+        };
+        Some(format!(
+            "this node has seen no approval in time for {names}. To run such a night, {BY_HAND}"
+        ))
     }
 
     /// The latest night since this order's last result that was due, and has ended without one.
@@ -174,8 +212,10 @@ impl NodeView {
         let describe = |order: &Standing| {
             let night = order.upcoming(self, now_s);
             let remark = self.remark(order, &night.name);
+            let note = remark.note.or_else(|| self.waiting_publication(&night.prefix));
+            let notes = note.into_iter().chain(order.missed(self, &night, now_s));
             Scheduled {
-                note: remark.note.or_else(|| self.waiting_publication(&night.prefix)),
+                note: notes.reduce(|first, second| format!("{first}; {second}")),
                 error: remark.error,
                 differing: std::mem::take(&mut self.camps(&night.prefix, order.named.terms)[1]),
                 missing: order.missing(self, &night, now_s),
@@ -209,6 +249,12 @@ impl NodeView {
             }
             // Somebody may yet mend it.
             (Some(error), _) => (format!("cannot approve it: {error}"), is_ahead || may_join),
+            // The job waits on, so that it files as soon as the banks have approved the night.
+            _ if may_join && order.is_missed(self, &night, now_s) => {
+                let cause = "will not be the first, as the cut-off has passed and this node has seen no \
+                             bank approve it in time";
+                (format!("{cause}. To run the night, {BY_HAND}"), true)
+            }
             (None, Some(note)) => (format!("has not yet: {note}"), true),
             _ if now_s < night.approval_unix_s => {
                 (format!("approves it at {due} at the earliest, so try again then"), true)
