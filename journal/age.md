@@ -62,6 +62,9 @@ The changes were measured only together. The goals were 15 s and 5 s after 1,000
 Later, 4ce10f9b ran once on an idle machine of 32 cores, with an optimised build and all these changes. After 1,040 nights, at 400 ms, an empty disk had caught up in 17.2 s, which misses its goal, and `recover` took 2.9 s.
 A start took 1.9 s, and a newcomer 9.0 s from the first step of the change.
 
+On `e26f6385`, two consortia of 250 and about 1,700 nights ran 40 more side by side, on a real disk and an overloaded machine. A night took 495 against 561 ms of a node's CPU, and a start 1.4 against 3.5 s.
+The older one may still have had six interrupted nights open. If that gap of 13% grows in step with the nights, 3,750 would miss the limit of 20%. That age was not reached.
+
 ## Slow hosts
 
 `slow_hosts.rs` in the simulator's tests times a night of four banks beside one faulty member, on links of up to 400 ms. These are the means of four seeds, in virtual seconds, with a cut-off that comes

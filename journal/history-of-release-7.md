@@ -97,6 +97,10 @@ The mixes reached screens, pieces and encrypted books already. `keys` and `whole
 **`seeds filers --from 700179` is known issue 145.** With the limit lifted it ends 2,054 s after its last fault, where 1,800 are allowed, and passes every other check. It has three nights in a row on links of up to 7.5 s.
 They take 550 to 750 s each, and the ledger moves throughout.
 
+**`seeds all --handover --largest 7 --from 4` is the same issue.** It was reported as too slow, but passes on `e26f6385`, as do the seeds from 0 to 79. With other dice for the same four epochs, 6 of 18 runs miss the limit.
+The third epoch has two cold nights on links of up to 7.5 s, and one of five parties is silent. So every round of the log waits for all the others, and takes 6.6 s. In the run that we read in full, the first night was delivered, and the second had passed four checkpoints with nothing
+in its way. All six misses are in that second night, after its seal. We did not run them on to their end. Only fewer trips for each window of stock would mend it.
+
 Two readers that are new in this release had no fuzz target: that of secret keys and that of bulletins. The night behind `engine` and `ledger` had neither pieces nor a screen, and now has both. The audit log's reader still has none.
 
 A minute of each of the 18 targets found nothing. They ran on the product of `d8dd0844`, so without warrants, the order in the engine and the thrifty gates. `engine` made only 90 runs, `job` 112 and `log` 703, so those were hardly tried.

@@ -85,3 +85,13 @@ arrival times come from the kernel, and readings are dropped when our own thread
 - Behind a queue of 64 KB at 100 Mbit/s, our own bursts overflow it: 49 Mbit/s arrived, with 18% lost.
 - Thirty senders share a downlink unevenly: Jain's index is 0.5.
 - Fairness towards TCP is still not measured.
+
+## Known issue 9
+
+t liars and one narrow peer are t+1 links, so they lower the minimum. We looked for a rule against that, and built none.
+
+| Option | Verdict |
+| --- | --- |
+| Demand t+2 links | Two narrow peers do the same |
+| Let t+1 clear links forbid a cut | t liars and one link whose frames happen to fit the queue could then keep a full uplink full, which is worse |
+| Demand more troubled links than clear ones | It is close to waiting for most links, which never ended under bursty rounds. It would need runs on real narrow uplinks |

@@ -145,3 +145,16 @@ fn long_cold_nights_on_very_slow_links_end_in_time() {
         World::new(Scenario { seed, ..drawn.clone() }).finish().unwrap();
     }
 }
+
+/// Known issue 145 too. These are the epochs of a drawn run with other dice, and the third has two cold nights.
+#[test]
+#[should_panic(expected = "the run is too slow")]
+fn two_cold_nights_on_very_slow_links_end_in_time_after_a_change_of_roster() {
+    for dice in 6..24 {
+        let epoch = |seed| {
+            let drawn = Scenario::draw(seed, tidewater_sim::Mix::All, 5..=5);
+            Scenario { seed: drawn.seed + 800 * dice, ..drawn }
+        };
+        tidewater_sim::epochs::run((16..20).map(epoch).collect(), (4, 0), 1).unwrap();
+    }
+}
