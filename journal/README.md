@@ -264,7 +264,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [review-of-the-last-changes](review-of-the-last-changes.md) | Deposits, the cheaper secret keys, admission, tunnels, the block that waits and restless members | No wrong answer or leak. Liars' unfinished answers could keep a member from a deposit, and fill its memory. | Fixed, and the entry names what remains |
 | [test-of-encrypted-books](test-of-encrypted-books.md) | Encrypted books on 16 real nodes, with faults, backups and the switch from 0.5.0 | Every night was exact. A folder of 0.5.0 lacked `filer night` after the switch. | The entry names what was not tried |
 | [test-of-release-7](test-of-release-7.md) | The manual's first tasks, and seven real nodes with liars, a publisher, filers, a reader, lost disks, new rosters and the switch from 0.5.0 | Every result was exact. A night that no bank had approved by its cut-off never opened. | The manual now says so, and the entry names what was not tried |
-| [test-of-the-register](test-of-the-register.md) | The bounds of long books, and two series of a register on four real nodes | Every night was exact. The reserved disk failed in two ways. | One is fixed, and the other is known issue 160 |
+| [test-of-the-register](test-of-the-register.md) | The bounds of long books, and two series of a register on four real nodes | Every night was exact, as were those of a second test at the full size. The reserved disk failed in three ways. | Two are fixed, and the third is known issue 169 |
 | [test-of-warrants-and-orders](test-of-warrants-and-orders.md) | Votes to abandon that race the result, standing orders, shared catalogues, long books and filers through a gateway, on real nodes with faults | Every night had one verdict, and every result was exact. The audit log says that a refused vote took effect. | The audit line is not fixed, and the entry names what was not tried |
 | [planted-leaks](planted-leaks.md) | The whole protocol again, and its privacy tests | No flaw for t parties. Half of 32 planted leaks passed the privacy tests, and a backup could pass for a restart. | Fixed |
 

@@ -53,7 +53,33 @@ One refusal stays. An order with a publisher may carry tables that it has had be
 | What approval asks | | 18,431 |
 | In all | | 23,711, of 24,064 |
 
-So they fit with 1.5% to spare, and the full size has not run. A night added half of what it did, and not the fifth that its catalogue suggested. The rest is the outcome, the reader's part, the bank's positions and the changed limits. The publications shared nothing, as each had 40 new cells at random places.
+So they were to fit with 1.5% to spare. A night added half of what it did, and not the fifth that its catalogue suggested. The rest is the outcome, the reader's part, the bank's positions and the changed limits. The publications shared nothing, as each had 40 new cells at random places.
+
+### At the full size
+
+The same script later ran 4,000,000 cells in 1,000,000 groups, with an optimised build, once. The books were those of `lab generate --banks 7 --cells 4000000 --register-shaped 1000000 --seed 1`, and five nodes had their folders in memory. All alerts were exact, and the upgrade passed.
+
+| MiB | Measured | For thirty nights among 100 (calculated) |
+| --- | --- | --- |
+| The largest archive after the first night; the second; the third | 216; 423; 636 | 216 |
+| What a further night adds | 93 | 2,691 for 29 |
+| What a further publication adds | 120 | 1,306, by their cap |
+| Further banks' records, of 26,166 breaches a night | | 766 |
+| What approval asks | | 18,598 |
+| In all | | 23,577, of 24,064 |
+
+So they fit with 2.0% to spare, and the run at a tenth was right to within 1%. A bank that holds every cell, or a register with twice the breaches, would not fit thirty nights.
+
+The machine's 32 cores had a load of 108 to 431, and a node got about 0.6 of a core. So its CPU says more than the seconds.
+
+| Step | Seconds | The node's CPU, s | Its memory, MiB | The longest wait of another request, s |
+| --- | --- | --- | --- | --- |
+| From the approval to all receipts | 309 to 403 | 217 to 247 | 4,896 | 1.8 |
+| `night`, from the cut-off | 101 to 161 | 61 to 86 | 5,091 | 5.5 |
+| `publish` of a later revision, until it is in force | 77, 76 | 34, 31 | 3,572 | 1.4 |
+| `upgrade stage`; the test run and the switch | 24; 97 | | 1,884 | 0.6 |
+
+We did not trace that wait of 5.5 s. The script takes 48 GB of memory and about 4 GB of disk for each node.
 
 ## Reading a publication
 
@@ -67,3 +93,15 @@ A profile at a million cells showed most of a check and a review in maps of cell
 | `approve` | 5.1 | 5.8 |
 
 The builds differ, so only the review's gain shows. The last two did not change. `approve` is spread over reading the file, and two compilations, as a night is found to be cold by compiling it warm. Much of the time of `publish` can be the pause after an earlier publication, of a second for each MiB.
+
+A profile at four million cells had 17 s of a node's CPU in a first review and the check that follows it. Two parts of that were needless.
+
+| Part | s of CPU | What we did |
+| --- | --- | --- |
+| Admission put every label in a set, to find one that is there twice | 4.3 | It sorts their hashes, as the catalogue's check does, and builds the set only to name a repeat |
+| Each estimate encoded the whole job, to learn its length | 3.5 | A plan counts that once, and copies nothing |
+| Decoding the tables | 5.1 | Nothing |
+| Merging them with the reviewed ones | 4.8 | Nothing. It is mostly copies of labels, and misses of the cache |
+
+In development builds among four nodes, `schedule review` took 16.2 s of a node's CPU before, in one run, and 9.0 and 10.3 s after. We did not time the two changes apart. An approval admits the job too.
+It also decodes and compiles the job within a turn of the engine, which takes about 2.5 s of CPU. Moving that out is no small change, so it stays.
