@@ -1,6 +1,6 @@
 # A second reading of the last changed tests
 
-The reader was a model that wrote none of these changes. It read the changes to existing tests from ba0b02fa to 4c996367 that no other entry covers, and five changes to the product. It built nothing, and ran only the Python tests that it changed. Every other verdict comes from reading.
+The reader was a model that wrote none of these changes. It read the changes to existing tests from ba0b02fa to 2446c722 that no other entry covers, and five changes to the product. It built nothing, and ran only the Python tests that it changed. Every other verdict comes from reading.
 
 It found no bug in the product, and no changed test that hides one. One test depended on real time by mistake, and two had gained a retry.
 
@@ -18,7 +18,7 @@ The test was at fault. A book becomes late only once its session takes no more b
 
 To stand for a slow setup, the reader put off the waking by a minute. The old test then failed with both clients, and the new one passed. The receipt came 0.8 s after the waking, at a load of 100 to 200. The nodes were the optimised build of e26f6385.
 
-Six other tests in `test_night.py` still have a real cut-off or lead, 20 to 90 s ahead. None is known to have failed, so they are unchanged. The tightest is `test_after_a_lost_disk_it_waits_for_its_order_and_keeps_the_fuller_report`, which needs four receipts within 25 s.
+Seven other tests in `test_night.py` still have a real cut-off or lead, 20 to 90 s ahead. None is known to have failed, so they are unchanged. The tightest is `test_after_a_lost_disk_it_waits_for_its_order_and_keeps_the_fuller_report`, which needs four receipts within 25 s.
 
 ## Fault tests and their checkers
 
@@ -50,6 +50,7 @@ Six other tests in `test_night.py` still have a real cut-off or lead, 20 to 90 s
 | A word on the floor (be47ae17), the manual's tests (6192a26d), the resent mark (5f82a70b) and the renames | They demand what they did |
 | `assert_reads_the_same` (8fce3c2b) | It can now pass over discarded results, and no caller asks for that yet |
 | The fuzzed jobs (2e9ea7b4) | A shipped program's secret axis now has three rows |
+| The deposits' helper (336c9c21), and the doc comments (fe67d186) | As strict. The old tests pass the same bank, and the comments change no code |
 
 ## The product
 
