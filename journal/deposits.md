@@ -43,6 +43,7 @@ Assume, as records do, that at most t members lie or have yet to catch up. The c
 
 1. When it becomes secure, a quorum has said that it holds it, and over t of those are honest. They keep it while it exists. Its number is never used again, so no late word counts for tables that were dropped.
 2. A holder that loses its disk finds its name in the ledger, and has not caught up until it has the tables again. If its word is still on its way, the deposit is older than its new start, and it waits for that reason. So restores in turn leave an honest holder.
+   [The second reader](review-of-the-last-changes.md) saw that this missed a disk that is lost before the deposit is secure. Such a holder cannot wait for tables that perhaps only liars have, so it takes its word back with a vote, `LostDeposit`. Until that is ordered it has not caught up, and so counts among the t.
 3. A member that started before the deposit existed, and never said that it holds it, does not wait. It was not counted in the quorum.
 4. At a change of roster at most t members are not holders, and 2t+1 stay. So over t holders stay, the deposit stays secure, and one of them is honest.
 5. Every member starts anew in the new roster, and so waits for the tables and for its own word to be ordered. So at the next change at most t are not holders again. Without the wait for the word, a member could be caught up and yet not be counted.

@@ -44,7 +44,7 @@ The cap makes the leads equal, and it is fitted to the standard WAN. On a networ
 
 ## Clocks that differ
 
-Among 100 machines, the seal took a fourth hop in nine nights of eleven. It came 0.41 to 0.50 s after the cut-off, in place of 0.16. We had blamed [slow machines or short leads](five-hops.md#every-hop), and both guesses were wrong.
+Among 100 machines, the seal took a fourth hop in nine nights of eleven. It came 0.41 to 0.50 s after the cut-off, in place of 0.16. We had blamed [slow machines or short leads](five-hops.md#every-hop), and had missed a cause.
 The nodes' logs of eight nights showed that 8 to 28 members had made their block of that round with no vote, a few milliseconds before their vote was due. The same members did so night after night, and more of them as time went on.
 So the machines' clocks had drifted apart by more than the 50 ms that the nearest member's block takes. That block started the round, and everybody answered it at once. In one of those nights the log was still running, to the same effect.
 
@@ -56,7 +56,17 @@ So the machines' clocks had drifted apart by more than the 50 ms that the neares
 | **The engine tells the log that a vote is coming, and the next block waits for it** | Chosen. No vote comes sooner, so no rule changes. The notice is a quarter of the lead, and the log never waits over 0.4 s |
 
 In the log's simulator, among 31 with the nearest clock 120 ms ahead, a seal takes 1.11 s without the wait and 0.90 s with it. With equal clocks it takes 0.89 s.
-Unequal leads now matter less too, so the cap went from 0.8 to 0.9 s, which is what three hops take. That gains 0.1 s by itself (calculated). [The runs among 100](figures-of-release-7.md) have both changes.
+Unequal leads now matter less too, so the cap went from 0.8 to 0.9 s, which is what three hops take. That gains 0.1 s by itself (calculated).
+
+**That cured one cause of two.** Among 100 machines again, every member's vote was in the first block, in all four nights that were logged. Yet four nights of seven still took the fourth hop, and ended after 2.88 to 3.13 s in place of 2.51 to 2.65.
+About a quarter of *all* rounds were ordered a round late there. The first step waits for exactly a quorum, so one quick author whose block is 50 ms late is enough, and those machines often stood still for longer.
+
+| Tried in the log's simulator | Result |
+| --- | --- |
+| Linger for a third of a round, in place of a sixth | Worse. A healthy seal among 31 took 1.21 s in one seed of two, and three tests of latency failed. It draws in authors that are [just inside its limit](log-commit-rule.md) |
+| Also linger while further parents would let the block certify a quick author's slot | No gain. Among 61, with a fifth of all blocks up to 80 ms late, five seals of 16 took four hops, against six |
+
+What might remove it is a first step that waits for a few more authors than a quorum, and can skip a late one at once. That changes the commit rule, and was not tried.
 
 ## What it costs
 

@@ -25,7 +25,7 @@ A restored member also fetched all secure deposits at once. Now it fetches those
 
 | Remark | Why it stays |
 | --- | --- |
-| Steps 1 and 2 of the deposits' argument pass over a holder that loses its disk *before* the deposit is secure. It is caught up without the tables, and its word still counts. If every honest holder does so in turn before the next one has fetched, a liar's word can make a deposit secure that no honest member has. They then report that they lack tables, until the order is changed or its bank is removed | It takes t+1 restores within the time of a fetch, and stops no night. A fix needs a vote that takes a word back |
+| Steps 1 and 2 of the deposits' argument pass over a holder that loses its disk *before* the deposit is secure. It is caught up without the tables, and its word still counts. If every honest holder does so in turn before the next one has fetched, a liar's word can make a deposit secure that no honest member has. They then report that they lack tables, until the order is changed or its bank is removed | It takes t+1 restores within the time of a fetch, and stops no night. A fix needs a vote that takes a word back. [That has since been built](deposits.md#safety) |
 | Many liars that keep sending can make the first fetches of an honest bank's long tables start again and again | That ends once over t members hold them, and the bank is told meanwhile that its order is not secure |
 | A start reads every deposit in one turn, to find damage. Liars can make that 1 GiB each | It costs only time. It was not measured |
 | The tests of slow members compare receipts, and the time from the seal to the result. They leave out the wait for the seal | The limits state that wait |

@@ -125,6 +125,13 @@ impl Deposits {
         Ok(())
     }
 
+    /// Takes back a holder's word. A secure deposit keeps its holders, since they can all fetch it again.
+    pub(super) fn drop_holder(&mut self, bank: &str, number: u64) -> Result<(), Rejected> {
+        let deposit = self.all.get_mut(&number).filter(|it| !it.is_secure);
+        let deposit = deposit.ok_or(Rejected::WrongPhase)?;
+        Rejected::Repeated.unless(Arc::make_mut(deposit).holders.remove(bank))
+    }
+
     /// Drops the banks that have left.
     ///
     /// Since 2t+1 members stay, so do over t of any quorum. Fewer holders could all be liars, and nobody must wait for those.

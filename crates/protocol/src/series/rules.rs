@@ -44,6 +44,8 @@ pub enum Vote {
     HoldsDeposit(u64),
     /// The tables of the author's order have this digest and length, and members are to keep them.
     Deposit(Digest, usize),
+    /// The author has lost the deposit of this number, and takes its word back unless that is secure already.
+    LostDeposit(u64),
 }
 
 impl Decisions {
@@ -183,6 +185,7 @@ impl Ledger {
             Vote::HoldsDeposit(number) => {
                 return self.deposits.note_holder((bank, committee), number);
             }
+            Vote::LostDeposit(number) => return self.deposits.drop_holder(bank, number),
             _ => {}
         }
         let series = Arc::make_mut(self.series.get_mut(prefix).ok_or(Rejected::WrongPhase)?);
@@ -222,7 +225,7 @@ impl Ledger {
                 Rejected::WrongPhase.unless(!self.names.contains(&name))?;
                 series.refuse(bank, &name, tables)?;
             }
-            Vote::HoldsDeposit(_) | Vote::Deposit(..) => {
+            Vote::HoldsDeposit(_) | Vote::Deposit(..) | Vote::LostDeposit(_) => {
                 unreachable!("it is no vote on a series in force")
             }
         }

@@ -244,7 +244,12 @@ impl Editor {
             // The next roster counts only the holders that the ledger knows of.
             let owes_word = !is_holder && cx.ledger.takes_decisions();
             let len = self.len(cx, deposit.digest);
-            self.lacks_listed |= is_awaited && (len.is_none() || owes_word);
+            let has_lost = is_holder && len.is_none();
+            self.lacks_listed |= has_lost || is_awaited && (len.is_none() || owes_word);
+            // Its word would help to make the deposit secure, and the other holders may all be liars.
+            if has_lost && !deposit.is_secure && cx.ledger.takes_decisions() {
+                cx.vote(crate::Vote::Series(deposit.prefix.clone(), Vote::LostDeposit(number)));
+            }
             awaited_bytes += if is_awaited && len.is_none() { deposit.len } else { 0 };
             match len {
                 None if is_awaited && awaited_bytes > MAX_AWAITED_BYTES => {

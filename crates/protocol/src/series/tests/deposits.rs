@@ -65,6 +65,28 @@ fn a_member_keeps_an_orders_long_tables_while_it_stands_and_is_not_current_witho
     assert!(DOCUMENTS.keys(&mut station.disk).is_empty());
 }
 
+/// Otherwise holders that are restored in turn, and one liar, would make a deposit secure that no honest member has.
+#[test]
+fn a_holder_that_has_lost_its_disk_is_not_current_until_its_word_counts_no_more() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let digest = ordered(&mut rig, "a").1.digest();
+    for party in 0..4 {
+        assert_eq!(rig.cast(party..party + 1, Vote::HoldsDeposit(1)), []);
+        let (mut station, mut editor) = started(&rig, party);
+        assert!(!editor.is_current(&rig.bench.ledger));
+        station.order(&mut rig.bench);
+        turn(&mut station, &rig, &mut editor);
+        assert!(editor.is_current(&rig.bench.ledger));
+    }
+    assert_eq!(rig.cast(6..7, Vote::HoldsDeposit(1)), []);
+    let deposit = rig.bench.ledger.deposits.of(OWNER, PREFIX, digest).unwrap();
+    assert_eq!((deposit.holders.len(), deposit.is_secure), (1, false));
+
+    assert_eq!(rig.cast(0..1, Vote::LostDeposit(1)), [Rejected::Repeated]);
+    assert_eq!(rig.cast(0..4, Vote::HoldsDeposit(1)), []);
+    assert_eq!(rig.cast(6..7, Vote::LostDeposit(1)), [Rejected::WrongPhase]);
+}
+
 #[test]
 fn a_bank_states_the_length_of_its_own_tables_and_then_holds_them() {
     let mut rig = Rig::new(terms(Disclosure::Groups, ""));
@@ -348,7 +370,9 @@ fn tables_are_secure_once_their_holders_are_a_quorum_of_a_smaller_roster() {
     let mut rig = Rig::new(terms(Disclosure::Groups, ""));
     ordered(&mut rig, "a");
     assert_eq!(rig.cast(0..4, Vote::HoldsDeposit(1)), []);
-    assert!(is_current_on_an_empty_disk(&rig));
+    // Party 4 is no holder, so it waits only for a secure deposit.
+    let is_current = |rig: &Rig| started(rig, 4).1.is_current(&rig.bench.ledger);
+    assert!(is_current(&rig));
     hand_over(&mut rig, 0..5);
-    assert!(!is_current_on_an_empty_disk(&rig));
+    assert!(!is_current(&rig) && !is_current_on_an_empty_disk(&rig));
 }
