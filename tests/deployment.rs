@@ -167,6 +167,15 @@ fn the_service_runs_a_valid_command() {
 }
 
 #[test]
+fn the_gateways_manifest_runs_a_valid_command() {
+    let manifest = include_str!("../deploy/kubernetes-gateway.yml");
+    let line = manifest.lines().find_map(|line| line.trim().strip_prefix("args: ")).unwrap();
+    let arguments: Vec<String> = serde_json::from_str(line).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    assert!(command.args(arguments).arg("--help").output().unwrap().status.success());
+}
+
+#[test]
 fn a_consortium_is_founded_and_changed_with_members_away_and_under_kills() {
     let addresses = [(); 8].map(|()| free_address().to_string()).join(" ");
     let shim = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/shim.c");

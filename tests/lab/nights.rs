@@ -238,6 +238,18 @@ fn banks_on_every_path_share_a_night() {
 }
 
 #[test]
+fn a_night_is_exact_while_runs_of_losses_take_a_sixth_of_all_packets() {
+    let scratch = Scratch::new();
+    let link = |bank| serde_json::json!({ "bank": bank, "delay_ms": 20, "burst_percent": 1, "burst_packets": 20 });
+    let banks = Vec::from_iter((0..4).map(link));
+    scratch.write("runs.json", serde_json::json!({ "mtu": 1500, "banks": banks }));
+    scratch.succeed("lab night --generate 2000 --banks 4 --scenario runs.json --out out");
+    let report = scratch.report();
+    assert_eq!(report["exact"], true);
+    assert!(report["packets_lost_percent"].as_f64().unwrap() > 12.0, "{report}");
+}
+
+#[test]
 fn a_register_with_a_floor_leaves_most_flags_empty_also_with_filers() {
     let scratch = Scratch::new();
     scratch

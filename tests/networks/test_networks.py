@@ -94,6 +94,20 @@ def test_doctor_names_each_path_and_what_blocks_it(root: Path) -> None:
     }
 
 
+@pytest.mark.parametrize("cc", ["bbr", "cubic"])
+def test_doctor_warns_of_cubic_and_of_more_than_t_tunnelled_links(root: Path, cc: str) -> None:
+    conditions = Conditions(**{**vars(NEAR), "cc": cc})
+    with Sites(root, ["direct", "udp", "udp", "udp"], conditions) as sites:
+        found(sites, cells=10)
+        tunnelled, plain, *_ = sites.banks
+        assert soon(lambda: list(plain.paths().values()).count("udp") == 2, PATIENCE)
+        assert "3 members are reached over TCP" in tunnelled.ok("doctor")
+        assert "members are reached over TCP" not in plain.ok("doctor")
+        # Only the end that has dialled knows its congestion control.
+        advice = "".join(bank.ok("doctor") for bank in sites.banks)
+        assert ("uses cubic" in advice) == (cc == "cubic")
+
+
 def test_doctor_asks_for_a_door_when_a_member_only_dials_out(root: Path) -> None:
     consortium = Consortium(root)
     dogwood = consortium.adopt("dogwood")

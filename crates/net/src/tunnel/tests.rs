@@ -225,18 +225,41 @@ async fn a_member_that_keeps_calling_does_not_get_every_parked_tunnel() {
     assert_eq!(winner, Some(modest));
 }
 
+/// The bytes in the kernel's buffers of the four sockets that lead to a door and from it.
+#[cfg(target_os = "linux")]
+fn in_sockets(door: &str) -> usize {
+    const ESTABLISHED: &str = "01";
+    let end = format!("0100007F:{:04X}", door.parse::<SocketAddr>().unwrap().port());
+    let read = |_| {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let rows = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+        let own = rows.filter(|row| row[1..3].contains(&end.as_str()) && row[3] == ESTABLISHED);
+        let own = std::collections::BTreeMap::from_iter(own.map(|row| ([row[1], row[2]], row[4])));
+        let queues = own.values().flat_map(|queues| queues.split(':'));
+        (own.len() == 4).then(|| queues.map(|hex| usize::from_str_radix(hex, 16).unwrap()).sum())
+    };
+    // The table can skip a row while other programs open and close sockets.
+    (0..100).find_map(read).expect("four sockets")
+}
+
 /// What the door holds itself is one message and a buffer of TLS. The rest is in four sockets' buffers.
 #[tokio::test]
 async fn a_tunnel_that_is_never_read_stops_its_sender() {
     let (_door, address) = door().await;
     let [mut caller, _unread] = joined(&address).await;
-    let mut sent = 0;
+    let mut sent = 0_usize;
     while timeout(Duration::from_secs(1), caller.send(Message::binary(vec![0; 64 << 10])))
         .await
         .is_ok()
     {
         sent += 64 << 10;
         assert!(sent < 16 << 20);
+    }
+    #[cfg(target_os = "linux")]
+    {
+        // The message that did not leave in time may have left in part.
+        let held = (sent + (64 << 10)).saturating_sub(in_sockets(&address));
+        assert!(held <= 256_000, "{held}");
     }
 }
 
