@@ -132,7 +132,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [packet-trains](packet-trains.md) | The sounding is timed, and repeated before a night. | A night on 10 Mbit/s loses under 5% of its packets, where it lost up to 35%. | Holds |
 | [one-port](one-port.md) | A call names its roster in its first connection id. | A change of roster needs no further port. | Holds |
 | [tunnels](tunnels.md) | Links go over TCP, through doors, proxies and gateways, for banks without UDP. | A bank needs no open port on its node's host. The entry says why budgets fell behind gateways. | Holds |
-| [runs-of-losses](runs-of-losses.md) | A path's own runs of losses are no congestion, and parity outlasts them. A crawling uplink is learnt afresh. | Seven banks' night with bursts takes 24 to 28 s, where it took over 130. | Holds |
+| [runs-of-losses](runs-of-losses.md) | A path's own runs of losses are no congestion, and parity outlasts them. A crawling uplink is learnt afresh. | Seven banks' night with bursts takes 19 to 23 s, where it took over 130. | Holds |
 
 ## Liars and faults
 
@@ -276,6 +276,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [cost-of-bookkeeping](cost-of-bookkeeping.md) | Revisions, decisions, epochs, seats and records together: a tenth more CPU, and no time after the cut-off | A record |
 | [small-books-measured](small-books-measured.md) | The new proof, packing, fewer hops and the fence together, on one machine | [Performance](../docs/reference/performance.md) has the current figures |
 | [side-by-side](side-by-side.md) | The cheaper proof and the six hops were timed in turn with the code before them: 12 to 27% less CPU, and 8% more bytes with filers. The late fixes of 0.4.0 changed little but memory | A record |
+| [three-releases](three-releases.md) | Release 7 was timed in turn with 0.5.0 and with the first release. Against 0.5.0, results come 16 to 34% sooner after the cut-off, and a register's night sends 63% less | A record |
 | [first-release](first-release.md) | The first release's figures | A record |
 | [figures-of-release-7](figures-of-release-7.md) | Version 0.6.0 on 100 machines, run by run | A record |
 | [final-figures](final-figures.md) | Version 0.4.0 on 100 machines, run by run | A record |

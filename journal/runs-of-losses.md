@@ -1,6 +1,6 @@
 # Losses in runs, and the way back from a bad spell
 
-All figures were measured on one 32-core machine whose load stood between 80 and 220, with a build in which only the network and the mathematics were optimised. Bytes and the virtual-time tests mean more than seconds.
+Unless stated, figures were measured on one 32-core machine whose load stood between 80 and 220, with a build in which only the network and the mathematics were optimised. Bytes and the virtual-time tests mean more than seconds.
 
 ## The problem
 
@@ -35,6 +35,16 @@ In virtual time, the slowest of six links with runs kept 280 to 810 Mbit/s after
 | Their MB sent | 70.0 before; 70.3 and 70.7 now | | 108 |
 
 Later, ten fresh nights of those seven banks ran with an optimised build, under a load of 200 to 330. They took 19.5 to 25.6 s, and 3.5 to 4.1 s after the cut-off. Four plain ones between them took 13.9 to 14.7 s. So the worst took 1.8 times a plain one, and all were exact.
+
+Last, a release build of 40214b19 ran those seven banks on an idle machine of 32 cores, in three rounds. Each round had two plain nights side by side, and then four with runs. Version 0.5.0 ran the plain ones in turn with it. All were exact.
+
+| Nights | In total, s | After the cut-off, s | Sent, MB |
+| --- | --- | --- | --- |
+| Plain, version 0.5.0 | 13.9, 13.4, 13.4, 13.5, 13.3, 13.4 | 3.3 to 3.4 | 70 |
+| Plain | 13.0, 12.8, 12.8, 13.0, 12.7, 13.4 | 2.7 to 2.8 | 70 |
+| With runs, which lost 17 to 18% of packets with the WAN's own 1% | 22.3, 21.1, 22.5, 19.4, 22.4, 20.2, 20.4, 21.0, 20.8, 20.6, 19.9, 21.7 | 2.9 to 3.3 | 106 to 114 |
+
+The worst of the twelve took 1.8 times as long as the best plain one. Four times was required, and twice was the goal.
 
 The imitation counts a run in packets, so copies that leave together outlast it. On a path whose bursts last a time, they would help less, and the excuses would be the main gain.
 

@@ -53,9 +53,75 @@ Seven banks, 20,000 cells, 50 to 400 ms one way and 1% loss, in an unoptimised b
 | The last first link without UDP | 10 | 8.2 with doors, and 8.5 with a relay |
 | Data through two lying doors, on loopback | 30 | 20 to 23, whether they drop, corrupt or trickle |
 
-Two of the five nights on UDP miss their figure, and so does one of three behind proxies. They were not repeated on an idle machine. On UDP the budgets fell to about 200 Mbit/s, probably since the imitated WAN's lateness is a real queue to them. Behind gateways they did not, because a busy machine makes the legs late too, and those readings are ignored.
+Two of the five nights on UDP miss their figure, and so does one of three behind proxies. [On an idle machine](#on-an-idle-machine) none does. On UDP the budgets fell to about 200 Mbit/s, probably since the imitated WAN's lateness is a real queue to them. Behind gateways they did not, because a busy machine makes the legs late too, and those readings are ignored.
 
 In the lab, 16 banks with 50,000 cells took 27.3, 27.0 and 18.9 s behind gateways, and 19.4, 20.1 and 26.3 s on UDP, alternately. The load hides any difference. The tunnels' thread took 0.69 s of CPU for the 175 MiB that a node sent and about as much that it received, beside 1.0 s for the network's thread. Version 0.5.0 took 18.1 s, and sent the same bytes.
+
+## On an idle machine
+
+Release builds of 0.5.0 (866a187b) and of 40214b19 ran in turn, three times, on a machine of 32 cores that ran nothing else. Both used the newer `night.py`. The nights on UDP ran alone, and the next four set-ups side by side, each in its own namespaces.
+At most 0.2% of packets were late. Every night is listed, and every one was exact.
+
+| Set-up | Required | After the cut-off, s | In total, s |
+| --- | --- | --- | --- |
+| UDP, version 0.5.0 | | 3.4, 3.3, 3.4, 3.4, 3.3, 3.4, 3.4, 3.4, 3.4 | 13.2, 12.5, 12.8, 13.3, 12.6, 12.5, 12.9, 12.6, 12.6 |
+| UDP, with doors open. No link was tunnelled | 3.6 / 18 | 2.7, 2.8, 2.8, 2.7, 2.7, 2.7, 2.8, 2.7, 2.7 | 12.1, 12.0, 12.3, 13.6, 11.9, 11.9, 12.5, 11.9, 11.9 |
+| All behind gateways and squid, Cubic | 5 / 27 | 2.9 eight times, 3.0 | 13.4, 12.4, 12.4, 12.9, 12.8, 12.8, 13.0, 12.9, 12.6 |
+| The same with 1% loss on the leg | | 3.9, 4.2, 4.0, 4.2, 4.3, 4.3 | 35.8, 33.8, 33.7, 35.3, 33.5, 32.1 |
+| All on TCP, BBR | 12 / 60 | 5.4, 5.0, 5.5, 7.0, 5.6, 4.9 | 31.4, 40.7, 44.3, 34.6, 37.1, 40.0 |
+| Two behind squid, Cubic | 25 / 110 | 22.7, 22.0, 19.3, 22.6, 20.6, 21.2 | 65.5, 76.0, 68.9, 64.2, 51.3, 59.4 |
+| The other five in those nights | 6 | 3.9, 3.8, 4.5, 3.9, 3.8, 3.7 | |
+
+Every budget was at 1,000 Mbit/s after every night, where 300 is required behind gateways. So the earlier misses, and the fall of budgets on UDP, did not come back.
+On UDP the median night takes 12.0 s, against 12.6 with 0.5.0. One night of the nine took 13.6 s, which is 0.3 s more than the worst with 0.5.0. Three more with a10efed9 took 11.9 to 12.5 s, in turn with 12.9 to 13.2.
+
+Two rows mostly wait, and ran on the busy machine, at a load of about 200 or more. With all on TCP and Cubic, three nights in a release build took 27.4 / 386, 22.2 / 361 and 27.2 / 394.
+Data got through two lying doors in 10.2 to 23.2 s in nine runs, where 30 is required. The test prints that time, and does not assert it.
+
+The goals are missed in three rows. With BBR, four of six nights take over 35 s. Behind proxies every night takes about twice the goal of 10 s after the cut-off. And the last first link without UDP nearly always takes over 6 s.
+
+### The first link without UDP
+
+The last first link must come in 10 s. With doors it took 8.0, 7.9 and 8.0 s, but behind proxies **10.0, 8.1 and 10.7 s**.
+
+I first suspected the relay alone. But in six logs from the busy machine, the last link was the relayed one three times, and a far direct one three times. The farthest pair waits 3 s for UDP, and then takes seven round trips of 0.74 s. In one log, a single retransmission came with a link that was 2.5 s late.
+With doors on both sides both ends call, which probably hides a loss. Behind a proxy only one can.
+
+| Option | Verdict |
+| --- | --- |
+| Call each door twice at once | Not built. It doubles every door's handshakes, to hide a rare loss |
+| Wait less for UDP everywhere | Not built. One lost UDP handshake would then have a door called although UDP is open |
+| **Wait 1.5 s where UDP links the node to nobody** | Chosen. A loss can explain one member's silence, but not that of all |
+
+With a10efed9 on the idle machine, twelve foundings behind proxies took 7.7, 6.4, 6.1, 6.7, 6.0, 6.6, 7.0, 6.3, 7.7, 8.6, 7.2 and 7.1 s. Three with doors took 6.2, 6.9 and 7.9 s.
+Two losses in one handshake can still take it over 10 s (calculated). So can a busy machine: at a load of over 300, one founding of six took 10.4 s.
+
+## The tests of each promise
+
+A name with no file is in `crates/net/tests/links/tunnels.rs` or `crates/net/src/tunnel/tests.rs`. One that begins with `test_` is in `tests/networks/test_networks.py`, unless another file is named.
+
+| Promise or trap | Test |
+| --- | --- |
+| Each set-up of the table, in small | `test_each_bank_finds_its_path_and_the_night_is_exact` |
+| Seven banks with no UDP and no open port do all that a consortium does | `test_seven_banks_with_no_udp_and_no_open_port_do_all_that_a_consortium_does` |
+| With UDP open, nothing is tunnelled | `with_udp_open_no_door_is_called` |
+| The first link's wait | `a_node_that_udp_links_to_nobody_turns_to_tunnels_sooner` |
+| Budgets behind gateways | `a_slow_way_to_the_gateway_does_not_cut_the_budget` |
+| Runs of losses, and bad spells | `runs_of_losses_are_not_taken_for_a_narrow_path_and_cost_few_round_trips` and `new_work_finds_at_once_whether_a_bad_spell_has_ended` in `rates.rs`, and a whole night in `tests/lab/nights.rs` |
+| A wrong address, proxy or credential is named | `a_wrong_address_or_proxy_is_named`, `a_wrong_credential_is_named_and_a_changed_one_is_fetched`, `a_gateway_that_is_wrong_is_named_and_one_that_restarts_is_used_again`, and `tests/processes/test_outsiders_proxy.py` |
+| What `doctor` says | The four tests that begin with `test_doctor_` |
+| The door's parser | `fuzz/fuzz_targets/door.rs` |
+| Tunnelled peers vote the uplink down | `stalling_tunnels_to_more_than_t_peers_leave_the_budget_alone` |
+| A retransmission outlasts 6 s | `a_proxy_that_ends_or_freezes_tunnels_breaks_no_link` |
+| A second connection is taken for a twin | `a_link_moves_to_tcp_and_back_and_shows_no_twin`, `a_twin_behind_a_proxy_is_named` |
+| A firewall passes only real QUIC | `behind_a_firewall_that_passes_only_real_quic_the_link_stays_on_tcp` |
+| A relay passes pings and starves data | The three in `tunnel/lying_doors.rs`, and `a_relay_that_trickles_is_given_up` |
+| A door replays a challenge, or forges a call | `a_hello_counts_only_at_its_door_for_its_challenge_and_its_request`, `a_member_cannot_put_a_tunnel_in_anothers_place` |
+| A stranger, a bank that has left, or a peer that asks for UDP | `a_door_serves_members_and_lets_a_former_one_only_call_its_owner`, `a_gateway_sends_only_for_its_owner_and_only_to_members_or_in_answer` |
+| A proxy ends old tunnels | `test_a_squid_that_ends_old_connections_breaks_no_link` |
+| A tunnel is never read | `a_tunnel_that_is_never_read_stops_its_sender`. The door held under 60 kB, of the 256 that it may |
+
+The tests of lying doors and of the move to UDP carry data over links, and run no whole night. Decided addresses were not built, so their trap has no test.
 
 ## Among 100 machines
 
