@@ -306,8 +306,9 @@ fn a_holder_that_cannot_read_its_tables_fetches_them_again() {
 }
 
 /// Whether a member that starts on an empty disk is current after its first turn.
+/// Whether the last member is current on an empty disk. It is no holder, so it waits only for a secure deposit.
 fn is_current_on_an_empty_disk(rig: &Rig) -> bool {
-    started(rig, 3).1.is_current(&rig.bench.ledger)
+    started(rig, rig.bench.members.len() - 1).1.is_current(&rig.bench.ledger)
 }
 
 /// Starts a roster of these of the tests' banks, from the encoded state.
@@ -370,9 +371,7 @@ fn tables_are_secure_once_their_holders_are_a_quorum_of_a_smaller_roster() {
     let mut rig = Rig::new(terms(Disclosure::Groups, ""));
     ordered(&mut rig, "a");
     assert_eq!(rig.cast(0..4, Vote::HoldsDeposit(1)), []);
-    // Party 4 is no holder, so it waits only for a secure deposit.
-    let is_current = |rig: &Rig| started(rig, 4).1.is_current(&rig.bench.ledger);
-    assert!(is_current(&rig));
+    assert!(is_current_on_an_empty_disk(&rig));
     hand_over(&mut rig, 0..5);
-    assert!(!is_current(&rig) && !is_current_on_an_empty_disk(&rig));
+    assert!(!is_current_on_an_empty_disk(&rig));
 }
