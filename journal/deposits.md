@@ -52,7 +52,7 @@ An order of release 6 has a whole record and, at first, no deposit. If the recor
 
 ## Liveness
 
-- A member waits only for secure deposits. Each has over t holders that were members of the roster whose t that is, so one is honest, and the search asks every holder in turn.
+- A member waits only for secure deposits, and for its own votes to be ordered. Each such deposit has over t holders that were members of the roster whose t that is, so one is honest, and the search asks every holder in turn.
 - It waits only for those that existed at its start, or that it holds. A liar can end those, but add none.
 - An honest bank's fetch waits only for the turns of that bank's own deposits. A false word adds one peer to ask.
 

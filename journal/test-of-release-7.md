@@ -73,3 +73,65 @@ Two things cost only time.
 ## Not tried
 
 Secrecy, power cuts that drop unsynced writes, TLS, gateways, kept nights, programs of one's own and books long enough for pieces. Nobody lied before the switch, as no lab of release 6 was at hand. No filer, reader or publisher cheated. After the switch the clients ran `tidewater`, and not `tidewater-outsider`.
+
+## The repeat after the last fixes
+
+Another model that wrote none of the code repeated the test on the optimised binaries of a72931c3. Every promise that the checker covers held.
+
+### The manual again
+
+It read only the README, the tutorial, the concepts and the guides. The first tasks of the operator, the analyst, the filer, the supervisor and the secretariat worked as written, on loopback and without the packages. What the contributor's guide names exists.
+
+It had to read 13 sentences twice. Three of those were also inexact or left out a case. The nine in the guides are rewritten, and the lines are those before that.
+
+| Where | What was wrong |
+| --- | --- |
+| `README.md` 38 | A *run* is a computation here, and a measurement six lines later |
+| `README.md` 48 | Cells, groups and a floor come before any explanation, in a row of four clauses |
+| `README.md` 53 | Inexact: the run in which a third died had 27 arrivals a second, and not 18 |
+| `README.md` 57 | "Each further limit that is checked" |
+| `guides/filing.md` 73 | Whose name "its name" is |
+| `guides/publishers.md` 7 and 30 | "Those" read as the missing books; "after each review" meant between two |
+| `guides/publishers.md` 48 | Left out a case: a first night took tables that came into force a minute before its cut-off |
+| `guides/large-catalogues.md` 21 and 23 | An "archive" that no guide explains; "200 MiB more" than what |
+| `guides/members.md` 42 | "It" changed from the newcomer to the command, and back |
+| `guides/timetables.md` 18 | A filer's prefix has a hyphen, and this one has none |
+| `guides/timetables.md` 58 | Left out a case: a night that no bank approved stays shut |
+
+### What the checker covers
+
+Its arithmetic is its own, and it holds the record to each promise in [the list above](#the-promises). Reading it showed these gaps. A second script went over the same record for the first four.
+
+| Gap | In this run |
+| --- | --- |
+| A daily job that got a receipt and later exits 4 passes, unless a sampled `receipt` saw it | All 18 filers' jobs that timed out with a receipt counted. A bank's job does not say that it has one, so for those there are only the samples |
+| "No honest bank is convicted" looks only for that word in the jobs' messages | No result marked an honest bank as anything but counted or absent. At the end, nodes accused only the liar |
+| After 25 s the recorder runs `cutoff`, which could hide a night that does not seal by itself | It did so for one night, which had sealed by itself 7 s earlier |
+| Failures of `schedule set`, `schedule review` and the approvals are not judged | None failed at an honest bank |
+| It bounds the banks that are left out by t, as the manual does, and not by the number that really are faulty | Six honest books were left out. Each was begun less than 28 s before its cut-off |
+| It compares the order of results only at the end, and trusts the product's `verify` for signatures | Not checked further |
+| It calls a night that no bank approved a breach, although that is by design | There was none |
+
+### The run
+
+It ran once, with the new seed 1511, and took 550 s. Other tests held the machine's load at 40 times its cores at the start, and at 3 times at the end. One consortium switched from 0.5.0 and replaced a bank. The other replaced a bank and rotated a key. This time the clients ran `tidewater-outsider` throughout.
+
+| In two consortia of twelve nights | Count |
+| --- | --- |
+| Nights with an exact result | 24 of 24 |
+| Books counted | 225, of which 57 were corrections |
+| Kills of one node, and of more than t at once | 20 and 9 |
+| Pauses, cut links and slow or hanging disks | 10, 20 and 9 |
+| Empty and old disks | 10 and 9, and every restore ended |
+| Periods in which a liar told its lie | 18 |
+| Planted faults that the checker noticed | 14 of 14 |
+
+Results came 1 to 23 s after the cut-off, but for one that took 53 s. That night got its quorum of books late, and then met an empty disk, a kill of more than t nodes and a pause. Of 736 requests for a receipt, 20 had no answer within 5 s, which the checker allows because it pauses nodes.
+
+### A second reading of `LostDeposit`
+
+This is the vote with which [a holder takes its word back](deposits.md#safety). The reader did not build it or run its tests.
+
+- **It is safe.** The vote removes only its author's name, and only before the deposit is secure. A holder without the tables has not caught up, so it is among the t if a quorum forms before its vote is ordered. Over t of that quorum are then honest and have the tables.
+- **It keeps nobody from catching up for ever.** The wait ends with the member's own vote, which needs no other holder. If the deposit becomes secure first, an honest holder has it. A closed ledger takes no vote, but the change of roster does not wait for the member, and the next ledger takes it. A liar that gives and withdraws its word is only one more peer to ask.
+- **The changed test is as strict, but three unchanged checks had become weaker.** They asked a holder on an empty disk whether it was current, and such a member now never is. So nothing showed any more that a deposit stays secure through two changes of roster. They now ask a member that is no holder.
