@@ -80,8 +80,9 @@ impl Night {
 }
 
 impl Nights {
+    /// Whether a key is a filer's. A night's terms may have come after the engine gave its list.
     pub fn knows(&self, key: &PublicKey) -> bool {
-        self.known_filers.contains(key)
+        self.known_filers.contains(key) || self.all.values().any(|it| it.seats.contains_key(key))
     }
 
     pub fn has_former_reader(&self, key: PublicKey) -> bool {
@@ -188,6 +189,14 @@ fn night(hub: &Hub, word: &Word, known: Option<&Night>) -> Result<Option<Night>,
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_filer_of_terms_that_have_just_come_is_no_stranger() {
+        let key = tidewater_base::Identity::for_tests(4, 0)[0].roster.cards()[0].signing_key;
+        let night = Night { seats: Arc::new([(key, 0)].into()), ..Night::default() };
+        let all = [(Digest([0; 32]), night)].into();
+        assert!(Nights { all, is_whole: true, ..Nights::default() }.knows(&key));
+    }
 
     #[test]
     fn a_night_that_the_ledger_has_is_not_called_closed_before_the_engine_is_ready() {
