@@ -195,11 +195,16 @@ fn a_newcomer_fetches_a_lasting_state_of_several_parts() -> Outcome {
     Ok(())
 }
 
+/// Any change of timing changes what a seed leads to, so seeds are run until one has both faults.
 #[test]
 fn epochs_with_an_empty_disk_and_an_abandoned_night_break_no_promise() -> Outcome {
-    let tally = epochs::drawn(9_100_121, Mix::All, 4..=7)?.tally;
-    assert!(tally.of("empty disks") > 0 && tally.of("nights abandoned") > 0);
-    Ok(())
+    for seed in 9_100_121..9_100_161 {
+        let tally = epochs::drawn(seed, Mix::All, 4..=7)?.tally;
+        if tally.of("empty disks") > 0 && tally.of("nights abandoned") > 0 {
+            return Ok(());
+        }
+    }
+    panic!("no run had both faults")
 }
 
 /// Each night is approved 90 s before its cut-off, and so 30 s before that of the one before.
