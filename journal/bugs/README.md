@@ -611,6 +611,7 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [report-compared-with-a-backups-night](report-compared-with-a-backups-night.md) | A backup's night stood in for a discarded one, and a breach was `cured` |
 | [report-lost-a-late-correction-unwarned](report-lost-a-late-correction-unwarned.md) | After a restore a report lost `late-correction`, with no `damaged-notes` |
 | [open-very-slow-links-miss-the-limits](open-very-slow-links-miss-the-limits.md) | Runs on very slow links miss the simulator's limits |
+| [open-records-are-compared-again-and-again](open-records-are-compared-again-and-again.md) | On very slow links, members compared a liar's junk records for longer than the simulator allows |
 | [simulator-blamed-sound-runs](simulator-blamed-sound-runs.md) | The simulator blamed sound runs |
 | [forgotten-part-outlives-a-copied-annex](forgotten-part-outlives-a-copied-annex.md) | A forgotten part stayed if its annex came in a copy |
 | [job-denies-an-approval-whose-terms-are-lost](job-denies-an-approval-whose-terms-are-lost.md) | After a lost disk, the job of an approved night exited 4 |

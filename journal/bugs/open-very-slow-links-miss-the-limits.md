@@ -12,4 +12,4 @@
 
 - **Cause.** A round of the log takes about 8 s there, and [each window of stock costs six trips](../cold-dealers.md). A comparison of records fetches two full pieces from a peer in each round trip. A simulated piece has 1 KiB, and a real one 1 MiB.
 - **Fix.** None. It costs only time, and the limits stay as they are. Fewer trips for a window would mend the first, and a wider window of pieces the last two.
-- **Tests.** `long_cold_nights_on_very_slow_links_end_in_time` is expected to fail. Seven of eight dice miss the limit. The records have only their seeds.
+- **Tests.** `long_cold_nights_on_very_slow_links_end_in_time` is expected to fail. Seven of eight dice miss the limit. The records are known issue 170, and [a later seed](open-records-are-compared-again-and-again.md) is their test.

@@ -154,6 +154,13 @@ fn whole_terms_under_every_fault_break_no_promise() {
     }
 }
 
+/// Known issue 170. A bank floods its peers with records in the first epoch, and regains them in the second.
+#[test]
+#[should_panic(expected = "messages never cease")]
+fn members_that_compare_a_flood_of_records_on_very_slow_links_fall_quiet_in_time() {
+    epochs::drawn(8_520_142, Mix::All, 4..=5).unwrap_or_else(|breach| panic!("{breach}"));
+}
+
 #[test]
 fn epochs_under_every_fault_never_overlap_and_lower_no_revision() {
     let summary = campaign::run(0..8, 2, |seed| epochs::drawn(seed, Mix::All, 4..=5), |_, _| ());
