@@ -305,7 +305,6 @@ fn a_holder_that_cannot_read_its_tables_fetches_them_again() {
     assert_eq!(station.asks(request).len(), 1);
 }
 
-/// Whether a member that starts on an empty disk is current after its first turn.
 /// Whether the last member is current on an empty disk. It is no holder, so it waits only for a secure deposit.
 fn is_current_on_an_empty_disk(rig: &Rig) -> bool {
     started(rig, rig.bench.members.len() - 1).1.is_current(&rig.bench.ledger)
