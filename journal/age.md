@@ -63,7 +63,10 @@ Later, 4ce10f9b ran once on an idle machine of 32 cores, with an optimised build
 A start took 1.9 s, and a newcomer 9.0 s from the first step of the change.
 
 On `e26f6385`, two consortia of 250 and about 1,700 nights ran 40 more side by side, on a real disk and an overloaded machine. A night took 495 against 561 ms of a node's CPU, and a start 1.4 against 3.5 s.
-The older one may still have had six interrupted nights open. If that gap of 13% grows in step with the nights, 3,750 would miss the limit of 20%. That age was not reached.
+The older one may still have had six interrupted nights open. If that gap of 13% grows in step with the nights, 3,750 would miss the limit of 20%. That age was not reached in that run.
+
+A later run of `tests/benchmarks/age.py --nights 250 3750` on 3eed1abe reached it. One more night took 442 ms of CPU after 290 nights and 500 ms after 3,790, which is 1.13 times. It is one run, and the machine's load differed between the two samples.
+At that age a start took 4.7 s of CPU, catching up from an empty disk 47 s, `recover` 32 s and a newcomer 31 s.
 
 ## Slow hosts
 

@@ -58,7 +58,7 @@ So the machines' clocks had drifted apart by more than the 50 ms that the neares
 In the log's simulator, among 31 with the nearest clock 120 ms ahead, a seal takes 1.11 s without the wait and 0.90 s with it. With equal clocks it takes 0.89 s.
 Unequal leads now matter less too, so the cap went from 0.8 to 0.9 s, which is what three hops take. That gains 0.1 s by itself (calculated).
 
-**That cured one cause of two.** Among 100 machines again, every member's vote was in the first block, in all four nights that were logged. Yet four nights of seven still took the fourth hop, and ended after 2.88 to 3.13 s in place of 2.51 to 2.65.
+**That cured one cause of two.** Among 100 machines again, every member's vote was in the first block, in all four nights that were logged. Yet seven nights of ten ended after 2.88 to 3.24 s, in place of 2.51 to 2.65. Where we looked, those had still taken the fourth hop.
 About a quarter of *all* rounds were ordered a round late there. The first step waits for exactly a quorum, so one quick author whose block is 50 ms late is enough, and those machines often stood still for longer.
 
 | Tried in the log's simulator | Result |

@@ -42,7 +42,19 @@ No seed failed. The plan was 2,000 seeds, at the 3.5 s of CPU that a seed of `al
 | `orders all` | 8,210,000 | 150 | 2.7 s |
 | `seeds liars`, `crashes`, `restores` and `refills`, among up to 7 | 8,220,000, in steps of 10,000 | 100 each | 2.0, 2.7, 3.8 and 4.0 s |
 
+On the frozen code, a72931c3, all 14 campaigns ran 2,000 new seeds from 8,400,000, and **one failed**. Seed 8,520,142 of `seeds all --handover --largest 5` did not fall quiet in time, which is [known issue 170](bugs/open-records-are-compared-again-and-again.md).
+All 20 fuzz targets ran for a minute each, without a sanitizer, and found nothing. The history check was clean with 17 members and a staged upgrade from 0.5.0, with seed 971: 21 kills, 21 pauses, 37 cuts, 7 lost or old disks and 10 lies.
+
+The full checks found two more things. The product has changed once since the freeze, for the first of them, and not in a pinned file.
+
+| Failure | Cause |
+| --- | --- |
+| A member that had lost its disk once called a filer a stranger | By reading: its listener took the engine's list of filers, and then terms that had come meanwhile. It now knows those terms' filers too |
+| A drawn handover no longer had both an empty disk and an abandoned night | A change of timing changed what the seed leads to. The test now runs further seeds until one has both |
+
+Four tests of processes also failed once, as their nodes had not founded within 30 s. Optimised builds with a higher priority were running beside them, and we take that for the cause. They passed in the next full run.
+
 ## Installing
 
 The demo gave the README's lines on a fresh clone, also on two cores. A night with a filer and a reader was exact outside the checkout with `cargo install --git`, with the unpacked Debian package and with the wheel.
-The package and the wheel were given binaries that were already built. `cargo deny check advisories` could not run, as the machine does not reach GitHub.
+All of that was repeated on 306a1833. The package and the wheel were given binaries that were already built. `cargo deny check advisories` could not run, as the machine does not reach GitHub.

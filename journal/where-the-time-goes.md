@@ -1,7 +1,7 @@
 # Where the time goes
 
 > **Since then.** Cold plans take [cheaper gates](bytes-of-the-register.md), and that entry accounts for the bytes.
-> [Books go before stock](books-before-stock.md), and long ones are computed and checked beside the turns.
+> [Books go before stock](books-before-stock.md), and long ones are computed and checked beside the turns. [The release's own tables](figures-of-release-7.md#where-the-time-goes) are newer.
 
 Marks: **(m)** is measured, and **(c)** is calculated. Every run that finished was exact against plain integers, and each figure is of one run. [Three did not finish](#with-the-cap).
 
