@@ -27,7 +27,7 @@ Their hosts took away 4 to 53% of their processor time, and over 30% on 18 of th
 | 1,000 filers of 1,000,000 cells in 250,000 groups, in ten minutes, and 33 members die midway | 63 | 936 | Half had a receipt in 37 s, 99% in 71 s and all in 91 s |
 | 3,600 filers in 16 s, with 33 members dead | 9.5 | | 59 receipts a second at the peak, and 99% in 120 s |
 
-1. **The million cells** are well within five minutes. The slowest 1% took 11 s to find a listener, 37 to deal, 12 to upload and 18 more. A packet had 53 MB. A member sent 19.5 GB, and took at most 2.0 GiB of memory and 8.7 GiB of disk.
+1. **The million cells** are well within five minutes. The slowest 1% took 11 s to find a listener, 37 to deal, 12 to upload and 18 more. A packet had 53 MB. The mean member sent 19.5 GB, and the busiest 24.4. The largest took 2.0 GiB of memory and 8.7 GiB of disk.
    A book cost a member 6 MB and 0.39 s, with the folds. Evaluation stood still for 20 s while stock was made for a screen.
 2. **Gateways** cost 1.07 times UDP's worst night after the cut-off, and 1.05 times in all.
 3. **The steep rush with 33 dead missed its 60 receipts a second.** It had reached 106 on other machines. With t dead, every book needs every live member's check, so the slowest machine sets the rate.
@@ -72,7 +72,7 @@ The register with a floor took 293 s, or 2.3 times [its limit](where-the-time-go
 
 | Phase | Half | 90% | Last | Computing | Sending | Disk | Waiting, and for what | Why the last were last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Approval | 11 | 13 | 18 | 29% | 4% | 4% | 61%: approvals | Not known |
+| Approval | 11 | 13 | 18 | 29% | 4% | 4% | 61%: approvals | The lab says *more work*, which is [an artefact](where-the-time-goes.md#the-first-tables) |
 | Books | 141 | 180 | 243 | 58% | 22% | 3% | 18%: books and stock | 10 slower machines |
 | The rest of the stock | 251.7 | 251.7 | 251.8 | 53% | 21% | | 25%: lots | 3 slower machines, and 7 waited |
 | The cut-off's notice | 254.9 | 254.9 | 254.9 | 12% | | | 81%: the cut-off | |

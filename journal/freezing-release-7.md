@@ -52,6 +52,8 @@ The full checks found two more things. The product has changed once since the fr
 | A member that had lost its disk once called a filer a stranger | By reading: its listener took the engine's list of filers, and then terms that had come meanwhile. It now knows those terms' filers too |
 | A drawn handover no longer had both an empty disk and an abandoned night | A change of timing changed what the seed leads to. The test now runs further seeds until one has both |
 
+A model that wrote neither change read both. It found the test as strict, and that the listener admits no wrong key. It saw **one narrower race left** in `refresh`, which has no test: the lack of results is read before the engine's list, so a session that leaves the ledger in between can make a restored member refuse a filer until its next look, a quarter of a second later. Both should come from one query.
+
 Four tests of processes also failed once, as their nodes had not founded within 30 s. Optimised builds with a higher priority were running beside them, and we take that for the cause. They passed in the next full run.
 
 ## Installing
