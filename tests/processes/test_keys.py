@@ -11,7 +11,7 @@ import pytest
 from clock import Clock
 from codes import INVALID
 from consortium import PATIENCE, Consortium, each, order, utc
-from steps import restore
+from steps import call, restore, secret_of
 from test_readers import admit, listen
 from test_recovery import key_of
 
@@ -85,6 +85,8 @@ def test_a_bank_and_a_reader_label_their_rows_and_no_node_keeps_a_key(
     assert sorted(row.rpartition(",")[0] for row in named) == hits
 
     for node in nodes:
+        status, metrics = call(node, secret_of(node), "GET", "/metrics")
+        assert status == 200 and not KEYS.search(metrics.encode())
         node.kill()
         for file in [node.log, *node.folder.rglob("*")]:
             assert not (file.is_file() and KEYS.search(file.read_bytes())), file
