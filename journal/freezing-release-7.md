@@ -54,6 +54,8 @@ The full checks found two more things. The product has changed once since the fr
 
 A model that wrote neither change read both. It found the test as strict, and that the listener admits no wrong key. It saw **one narrower race left** in `refresh`, which has no test: the lack of results is read before the engine's list, so a session that leaves the ledger in between can make a restored member refuse a filer until its next look, a quarter of a second later. Both should come from one query.
 
+The history check (seed 972) and [the outside check](test-of-release-7.md) (seed 1550, with 1,682 events) then ran once more on the mended code, and both were clean. So were 100 banks on one machine at 5,000 cells, healthy and with 33 faults.
+
 Four tests of processes also failed once, as their nodes had not founded within 30 s. Optimised builds with a higher priority were running beside them, and we take that for the cause. They passed in the next full run.
 
 ## Installing
