@@ -75,6 +75,8 @@ pub enum Input {
     Sealer(Arc<dyn Sealer>),
     /// One of the bank's records is to hold this, or else is to be discarded.
     Keep(Tagged, Option<Box<Content>>),
+    /// One of the bank's records is to hold these, one after another.
+    KeepTogether(Tagged, Vec<Content>),
     /// All of them are to be sealed to the present recovery key, as far as the disk has their contents.
     Reseal,
     /// The bank may have discarded the terms that name the readers with these signing keys.

@@ -8,20 +8,24 @@ mod terms;
 use orders::{PAUSE, POLL};
 pub(crate) use orders::{admit_order, secure_order};
 pub(crate) use restoring::{restore, sort_for_restoring};
-use settled::Settled;
 pub(crate) use settled::Unsettled;
+use settled::{Obstacles, Settled};
 pub(crate) use terms::secure_terms;
 
 use crate::{
     api::{Code, Problem, ResultSummary},
     hub::{Hub, NodeView, blocking},
     known_readers,
-    results::{self, positions},
+    results::{
+        self,
+        positions::{self, Clearing},
+    },
     service::Service,
 };
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tidewater_protocol::{
     Engine, Input, Phase,
+    archive::PASSED_OVER,
     decisions::Subject,
     records::{Bucket, Content, Head, Kind, Tagged},
 };
@@ -54,20 +58,21 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
 
 async fn tend(hub: &Arc<Hub>, view: &NodeView, settled: &mut Settled) -> Result<(), Problem> {
     let service = view.service()?;
-    let is_current = service.query(|engine, _| engine.records().is_current()).await?;
+    settled.follow(service);
+    let standing = service.query(|engine, disk| {
+        let (own, passed_over) = (engine.records(), PASSED_OVER.keys(disk));
+        (own.is_current(), Obstacles { changes: own.changes(), passed_over })
+    });
+    let (is_current, obstacles) = standing.await?;
     // A leaver may never hear a quorum again.
     if is_current || service.has_left {
-        tend_positions(hub, service, settled).await?;
+        tend_positions(hub, service, settled, obstacles.changes).await?;
     }
+    settled.meet(obstacles);
     if !is_current {
         return Ok(());
     } else if service.has_left {
-        for index in settled.open(view.results.len()) {
-            if seal_positions(hub, service, &view.results[index]).await.is_ok() {
-                settled.settle(index);
-            }
-        }
-        return Ok(());
+        return tend_results(hub, view, settled).await;
     }
     let former = hub.with_archive(|hub| hub.archive.transact(known_readers::former)).await?;
     let readers = &former.unwrap_or_default() | &known_readers::expected(view);
@@ -80,19 +85,41 @@ async fn tend(hub: &Arc<Hub>, view: &NodeView, settled: &mut Settled) -> Result<
     for session in &view.engine.sessions {
         seal_notes(hub, &session.name).await?;
     }
+    tend_results(hub, view, settled).await?;
+    seal_recovered(hub, service).await
+}
+
+/// Makes the records of the results that are not settled.
+async fn tend_results(
+    hub: &Arc<Hub>,
+    view: &NodeView,
+    settled: &mut Settled,
+) -> Result<(), Problem> {
+    let service = view.service()?;
     // Only then does the engine know which blanks are due again.
-    let is_final = service.query(|engine, _| engine.has_made_records()).await?;
+    let is_final = service.has_left || service.query(|engine, _| engine.has_made_records()).await?;
     // The newest come first, as their books are about to be erased.
     for index in settled.open(view.results.len()) {
-        let result = &view.results[index];
-        if seal_notes(hub, &result.name).await.is_ok()
-            && seal_positions(hub, service, result).await.is_ok()
-            && is_final
-        {
-            settled.settle(index);
+        match seal_result(hub, service, &view.results[index]).await {
+            Ok(true) if is_final => settled.settle(index),
+            Ok(false) if is_final => settled.park(index),
+            _ => {}
         }
     }
-    seal_recovered(hub, service).await
+    Ok(())
+}
+
+/// Seals what the disk has of a result, and says whether the engine then has all its records. It may have stopped
+/// meanwhile, or refused one for lack of room.
+async fn seal_result(
+    hub: &Arc<Hub>,
+    service: &Service,
+    result: &ResultSummary,
+) -> Result<bool, Problem> {
+    let notes = if service.has_left { Vec::new() } else { seal_notes(hub, &result.name).await? };
+    let Some(positions) = seal_positions(hub, service, result).await? else { return Ok(false) };
+    let records = [notes, positions].concat();
+    service.query(move |engine, _| !records.iter().any(|it| engine.records().is_due(*it))).await
 }
 
 /// Erases the recovered positions whose records are gone, and discards the records of those that the bank does not keep.
@@ -100,9 +127,9 @@ async fn tend_positions(
     hub: &Arc<Hub>,
     service: &Service,
     settled: &mut Settled,
+    changes: u64,
 ) -> Result<(), Problem> {
-    let changes = service.query(|engine, _| engine.records().changes()).await?;
-    let now = Some((service.identity.roster.id(), changes));
+    let now = Some(changes);
     let discards = !hub.config.keep_positions && !service.has_left;
     let own = hub.clone();
     if settled.positions != now
@@ -158,37 +185,52 @@ async fn seal_recovered(hub: &Arc<Hub>, service: &Service) -> Result<(), Problem
     Ok(())
 }
 
-/// Seals the bank's positions in a result's report, and names the records that have them.
+/// Seals the bank's positions in a result's report, and names the records that have them. It gives nothing while
+/// no member has served the result.
 async fn seal_positions(
     hub: &Arc<Hub>,
     service: &Service,
     result: &ResultSummary,
-) -> Result<Vec<Tagged>, Problem> {
+) -> Result<Option<Vec<Tagged>>, Problem> {
     let (own, summary) = (hub.clone(), result.clone());
-    let Some(input) = blocking(move || positions::clearing_input(&own, &summary)).await? else {
-        return Ok(Vec::new());
+    let input = match blocking(move || positions::clearing_input(&own, &summary)).await? {
+        Clearing::Input(input) => input,
+        Clearing::NoPositions => return Ok(Some(Vec::new())),
+        Clearing::NotYetKnown => return Ok(None),
     };
     let bucket = Bucket::of(result.roster, &result.name);
     let [groups, cells, last] =
         [Kind::Groups, Kind::Cells, Kind::LastCells].map(|kind| (bucket, kind(input), input));
-    let records = if service.has_left { [None, Some(last)] } else { [Some(groups), Some(cells)] };
+    let has_left = service.has_left;
     // The roster may have ended before any peer had the records of its last results.
-    let is_old = service.has_left && result.index + LAST_RESULTS < hub.view().results.len() as u64;
-    let is_due = service.query(move |engine, _| {
+    let is_old = result.index + LAST_RESULTS < hub.view().results.len() as u64;
+    let wanted = service.query(move |engine, _| {
         let own = engine.records();
-        records.into_iter().flatten().any(|it| own.is_due(it)) && !(is_old && own.has(cells))
+        let records = match has_left {
+            false => vec![groups, cells],
+            true if is_old && own.has(groups) && own.has(cells) => Vec::new(),
+            true => vec![last],
+        };
+        (records.iter().any(|it| own.is_due(*it)), records)
     });
-    if !is_due.await? {
-        return Ok(records.into_iter().flatten().collect());
+    if let (false, records) = wanted.await? {
+        return Ok(Some(records));
     }
     let (own, summary) = (hub.clone(), result.clone());
-    let contents = blocking(move || positions::to_seal(&own, &summary, input)).await?;
-    let made = records.into_iter().zip(contents).filter_map(|(record, it)| record.zip(it));
-    let keep = |(record, content)| {
-        service.tell(Input::Keep(record, Some(Box::new(content))));
-        record
+    let [of_groups, of_cells] = blocking(move || positions::to_seal(&own, &summary, input)).await?;
+    if has_left {
+        // Members take one record of a night from a leaver. A short catalogue's groups came with the book.
+        let breached = of_groups.filter(|it| matches!(it, Content::BreachedGroups { .. }));
+        let Some(of_cells) = of_cells else { return Ok(Some(Vec::new())) };
+        let contents = [of_cells].into_iter().chain(breached).collect();
+        service.tell(Input::KeepTogether(last, contents));
+        return Ok(Some(vec![last]));
+    }
+    let keep = |(record, content): (Tagged, Option<Content>)| {
+        service.tell(Input::Keep(record, Some(content?.into())));
+        Some(record)
     };
-    Ok(made.map(keep).collect())
+    Ok(Some([(groups, of_groups), (cells, of_cells)].into_iter().filter_map(keep).collect()))
 }
 
 /// Seals those notes on a night that have no record yet, and discards those that they replace. It names the records of all.
@@ -270,7 +312,7 @@ pub(crate) async fn secure_positions(hub: &Arc<Hub>, name: &str) {
     if let Some(result) = view.result_or_latest(name).ok().flatten().filter(is_fresh)
         && let Ok(service) = view.service()
         && view.engine.caught_up
-        && let Ok(records) = seal_positions(hub, service, result).await
+        && let Ok(Some(records)) = seal_positions(hub, service, result).await
     {
         let cells = records.into_iter().filter(|(_, kind, _)| matches!(kind, Kind::Cells(_)));
         for record in cells {

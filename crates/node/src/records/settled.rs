@@ -1,11 +1,11 @@
 //! Which results' records need no further look, so that a night's work is not that of all earlier ones.
 
-use crate::api::ResultSummary;
+use crate::{api::ResultSummary, service::Service};
 use std::{
     collections::BTreeSet,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, Weak},
 };
-use tidewater_base::Digest;
+use tidewater_protocol::archive::Place;
 
 /// The results of which the node has learnt more, since their records were last looked over.
 #[derive(Default)]
@@ -27,17 +27,48 @@ impl Unsettled {
     }
 }
 
+/// It only saves work, and holds for one engine. Another may lack what the last was told, or may be a leaver's,
+/// which has other records to make.
 #[derive(Default)]
 pub(super) struct Settled {
+    service: Weak<Service>,
     /// How many results have been listed.
     listed: usize,
     /// The indexes of those that are not settled.
     open: BTreeSet<usize>,
-    /// The roster, and its engine's count of changes, when the records of positions were last looked over.
-    pub positions: Option<(Digest, u64)>,
+    /// Those that are not settled either, but gain nothing from a look while the obstacles stay as they are.
+    parked: BTreeSet<usize>,
+    obstacles: Obstacles,
+    /// The engine's count of changes, when the records of positions were last looked over.
+    pub positions: Option<u64>,
+}
+
+/// What changes when a record that could not be made may have become possible.
+#[derive(Default, PartialEq)]
+pub(super) struct Obstacles {
+    /// The engine's count of changes, which rises with a discard and with a new recovery key.
+    pub changes: u64,
+    /// The results that no member has served yet.
+    pub passed_over: Vec<Place>,
 }
 
 impl Settled {
+    /// Opens every result, unless this engine is the one that has settled them.
+    pub fn follow(&mut self, service: &Arc<Service>) {
+        let service = Arc::downgrade(service);
+        if !self.service.ptr_eq(&service) {
+            *self = Self { service, ..Self::default() };
+        }
+    }
+
+    /// Opens the parked results, if the obstacles have changed.
+    pub fn meet(&mut self, obstacles: Obstacles) {
+        if self.obstacles != obstacles {
+            self.obstacles = obstacles;
+            self.open.append(&mut self.parked);
+        }
+    }
+
     /// Opens the results that are marked.
     pub fn take(
         &mut self,
@@ -63,13 +94,20 @@ impl Settled {
 
     pub fn settle(&mut self, index: usize) {
         self.open.remove(&index);
+        self.parked.remove(&index);
+    }
+
+    pub fn park(&mut self, index: usize) {
+        self.open.remove(&index);
+        self.parked.insert(index);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tidewater_protocol::archive::{Listed, Place};
+    use tidewater_base::Digest;
+    use tidewater_protocol::archive::Listed;
 
     #[test]
     fn only_new_and_marked_results_are_looked_at_again() {
@@ -92,5 +130,19 @@ mod tests {
         assert_eq!(look(5), [4, 2, 1]);
         unsettled.mark_all();
         assert_eq!(look(5), [4, 3, 2, 1, 0]);
+    }
+
+    #[test]
+    fn a_parked_result_is_looked_at_again_once_room_is_made_or_a_result_comes() {
+        let place = Place { roster: Digest::default(), sequence: 0 };
+        let mut settled = Settled::default();
+        let mut look = |changes, passed_over: &[Place]| {
+            settled.meet(Obstacles { changes, passed_over: passed_over.into() });
+            let open = settled.open(1);
+            settled.park(0);
+            open.len()
+        };
+        assert_eq!([look(0, &[place]), look(0, &[place]), look(1, &[place])], [1, 0, 1]);
+        assert_eq!([look(1, &[]), look(1, &[])], [1, 0]);
     }
 }

@@ -93,9 +93,8 @@ pub(super) fn settle_books(hub: &Hub, has_given_up: bool) -> Result<(), Problem>
                 }
             }
             Some(result) => {
-                // Its opening may be back at the next start, or with `recover`.
+                // Only the opening tells a draft. It may be back at the next start, or with `recover`.
                 if !positions(hub, result)?.positions.is_whole()
-                    && hub.transact(|disk| disk.has_met_damage())?
                     && Counted::in_result(hub, result)?.is_some_and(|it| it.opening.is_none())
                 {
                     continue;
@@ -180,13 +179,14 @@ fn of_counted_book(hub: &Hub, summary: &ResultSummary) -> Result<Option<Position
     if copies.is_empty() {
         return Ok(None);
     }
+    let Some(counted) = Counted::in_result(hub, summary)?.filter(|it| it.opening.is_some()) else {
+        return Ok(None);
+    };
     let loaded = load(hub, summary)?;
     let status = loaded.me.and_then(|me| loaded.record.outcome.statuses.get(me));
     let is_plain = nets_plain_amounts(&loaded.record.proposal.job.source);
     let night = loaded.night().filter(|_| is_plain && status == Some(&Status::Counted));
-    let Some((night, counted)) = night.zip(Counted::in_result(hub, summary)?) else {
-        return Ok(None);
-    };
+    let Some(night) = night else { return Ok(None) };
     for number in copies {
         let copy = hub.transact(|disk| BOOKS.salvage(disk, &(name, number)))?;
         if let Some(copy) = copy.filter(|copy| counted.has(copy)) {

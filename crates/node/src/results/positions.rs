@@ -5,7 +5,7 @@ use super::{
     comparisons::kept,
     counted::Counted,
     own::positions,
-    read::{has_expired, load},
+    read::{has_expired, is_discarded, load},
     recovered::RECOVERED,
     sealed_books::BOOKS,
 };
@@ -22,15 +22,25 @@ use tidewater_protocol::{
     records::{Amounts, Bucket, Content, Sealer},
 };
 
-/// This bank's input to a result, if it may have positions in that.
-pub(crate) fn clearing_input(
-    hub: &Hub,
-    summary: &ResultSummary,
-) -> Result<Option<Digest>, Problem> {
-    if summary.abandoned || has_expired(hub, summary)? || !brief(hub, summary)?.is_clearing {
-        return Ok(None);
+/// Whether this bank may have positions in a result.
+pub(crate) enum Clearing {
+    /// It may, from this input.
+    Input(Digest),
+    NoPositions,
+    /// The result was passed over, and may yet come.
+    NotYetKnown,
+}
+
+pub(crate) fn clearing_input(hub: &Hub, summary: &ResultSummary) -> Result<Clearing, Problem> {
+    if summary.abandoned || is_discarded(hub, summary)? {
+        return Ok(Clearing::NoPositions);
+    } else if has_expired(hub, summary)? {
+        return Ok(Clearing::NotYetKnown);
+    } else if !brief(hub, summary)?.is_clearing {
+        return Ok(Clearing::NoPositions);
     }
-    Ok(Counted::in_result(hub, summary)?.map(|counted| counted.input))
+    let counted = Counted::in_result(hub, summary)?;
+    Ok(counted.map_or(Clearing::NoPositions, |counted| Clearing::Input(counted.input)))
 }
 
 /// What the records of a result's groups and of its report's cells hold, as far as the disk has that.

@@ -442,7 +442,11 @@ impl Conduct for Engine {
             Input::Keep(record, content) => {
                 let links = Links::default();
                 let cx = &mut self.shared.cx(clock, disk, &links);
-                self.tasks.records.keep(cx, record, content.map(|content| *content));
+                self.tasks.records.keep(cx, record, Vec::from_iter(content.map(|it| *it)));
+            }
+            Input::KeepTogether(record, contents) => {
+                let links = Links::default();
+                self.tasks.records.keep(&mut self.shared.cx(clock, disk, &links), record, contents);
             }
             Input::Recovered(content) => {
                 self.shared.io.rest.wake_all();

@@ -236,12 +236,23 @@ impl RecordMaker {
         &mut self,
         cx: &mut Cx,
         store: &mut Store,
-        (bucket, kind, tag): Tagged,
+        record: Tagged,
         content: impl FnOnce(&mut dyn Disk) -> Option<Content>,
+    ) -> Option<()> {
+        self.seal_encoded(cx, store, record, |disk| Some(codec::encode(&content(disk)?)))
+    }
+
+    /// The same for one or more contents that are encoded.
+    pub fn seal_encoded(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut Store,
+        (bucket, kind, tag): Tagged,
+        plain: impl FnOnce(&mut dyn Disk) -> Option<Vec<u8>>,
     ) -> Option<()> {
         require(self.may_seal(store, (bucket, kind, tag)))?;
         let sealer = self.sealer.as_ref()?;
-        let sealed = sealer.seal(&codec::encode(&content(cx.disk)?));
+        let sealed = sealer.seal(&plain(cx.disk)?);
         let stamp = match kind {
             Kind::LastCells(input) => parting::stamp(cx.disk, input, &sealed)?,
             _ => self.stamp(tag),
@@ -565,11 +576,12 @@ impl RecordMaker {
             self.kept.insert(bucket);
         }
         let counted = sealed.filter(|_| !is_over);
-        let has_cells =
-            counted.is_some_and(|input| store.own(bucket, Kind::Cells(input)).is_some());
+        let has_positions = counted.is_some_and(|input| {
+            [Kind::Groups, Kind::Cells].iter().all(|kind| store.own(bucket, kind(input)).is_some())
+        });
         self.blank(cx, store, bucket, |kind| match kind {
             // The bank has joined again.
-            Kind::LastCells(_) if has_cells => true,
+            Kind::LastCells(_) if has_positions => true,
             Kind::Result(_) | Kind::Copy(_) => false,
             // Also after an abandonment, a job that runs again is told which revision it had filed.
             Kind::Receipt(input) => Some(input) != sealed,

@@ -1,4 +1,4 @@
-//! The one record that members take from a bank that has left: its positions in the cells of its last reports.
+//! The one record that members take from a bank that has left: its positions in the rows of its last reports.
 //!
 //! The bank may have been removed because its key was stolen. So such a record replaces none, has a cap of its
 //! own, and counts only if its stamp shows that its maker knew the salt of the book.

@@ -59,7 +59,7 @@ pub enum Kind {
     Copy(u64),
     /// A blank, which says that the bank has copied or discarded a result of the reader with this [mark](reader_mark).
     Reader(Digest),
-    /// What [`Self::Cells`] holds, from a bank that has left.
+    /// What [`Self::Cells`] holds, from a bank that has left. The breached groups of a long catalogue follow that.
     LastCells(Digest),
     /// A blank, which says that the bank has discarded the result. Its stamp is the verdict's digest.
     Discard,

@@ -535,13 +535,14 @@ impl Records {
     }
 
     /// Seals what the driver gives, or blanks the record if that is nothing.
-    pub(crate) fn keep(&mut self, cx: &mut Cx, record: Tagged, content: Option<Content>) {
+    pub(crate) fn keep(&mut self, cx: &mut Cx, record: Tagged, contents: Vec<Content>) {
         let (bucket, kind, _) = record;
-        match content {
-            // The key cannot be judged yet. The record stays due, so the driver gives it again.
-            Some(_) if !self.is_current => {}
-            Some(content) => _ = self.own.seal(cx, &mut self.store, record, |_| Some(content)),
-            None => self.own.blank(cx, &mut self.store, bucket, |own| own == kind),
+        if contents.is_empty() {
+            self.own.blank(cx, &mut self.store, bucket, |own| own == kind);
+        } else if self.is_current {
+            // Before that the key cannot be judged. The record stays due, so the driver gives it again.
+            let plain = |_: &mut dyn Disk| Some(contents.iter().flat_map(codec::encode).collect());
+            self.own.seal_encoded(cx, &mut self.store, record, plain);
         }
     }
 
