@@ -1,5 +1,7 @@
 # The gate before a switch of release
 
+Since 0.6.1, [version 0.5.0 cannot stage at all](bugs/kept-night-crossed-from-the-first-build.md), which ends the search under "A night that starts keeping after the staging".
+
 The old release closes its own epoch, and no later release can change how. Release 5 could close in states that release 6 cannot take over: known issues 35, 150, 151 and 152, each with a test that failed.
 
 - A member lacked its shares of a kept night. It then counted among the t for that night, so one more fault lost the night (35).

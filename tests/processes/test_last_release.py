@@ -148,12 +148,11 @@ def take_the_bug_fix_build(package: Package, nodes: Sequence[Node]) -> None:
 @pytest.mark.parametrize(
     ("case", "packaged", "kills"),
     [
-        ("sixth-unkept", [], True),
-        ("sixth-unkept", [0, 2, 3], True),
+        ("sixth-unkept", [0, 1, 2], True),
         ("sixth-settled", [0, 1, 2, 3], True),
         ("sixth-settled", [0, 1, 2, 3], False),
     ],
-    ids=["first-build", "mixed-builds", "kept-nights", "healthy"],
+    ids=["mixed-builds", "kept-nights", "healthy"],
 )
 def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
     consortium: Consortium,
@@ -278,7 +277,7 @@ def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(
 @pytest.mark.parametrize(
     ("case", "build", "first"),
     [
-        ("sixth-unkept", LAST_RELEASE, 1),
+        ("sixth-unkept", PACKAGED, 1),
         *(("sixth-settled", PACKAGED, first) for first in (1, 2, 3)),
     ],
 )

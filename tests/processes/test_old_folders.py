@@ -17,7 +17,6 @@ import pytest
 from clock import Clock
 from consortium import PATIENCE, RECORDED, Consortium, Node, each, soon, start, switch
 from releases import (
-    LAST_RELEASE,
     OWN,
     PACKAGED,
     RELEASE_FIVE,
@@ -154,7 +153,7 @@ def restore_data_alone(node: Node, backup: Node) -> None:
 def test_a_consortium_that_is_behind_keeps_all_that_it_had(
     consortium: Consortium, package: Package, case: str
 ) -> None:
-    package.place(f"lib/{CONVERTER}", built(LAST_RELEASE))
+    package.place(f"lib/{CONVERTER}", built(PACKAGED))
     began = time.time()
     run_the_converter(nodes := consortium.unpack(case))
     alder, *_, dogwood = nodes

@@ -26,7 +26,7 @@ from test_staging_readiness import found_on_the_last_release
 def test_it_shares_nights_with_the_first_build_and_a_bank_can_go_back(
     consortium: Consortium, package: Package
 ) -> None:
-    nodes = found_on_the_last_release(consortium, package)
+    nodes = found_on_the_last_release(consortium, package, LAST_RELEASE)
     for name, binary in [("mixed", PACKAGED), ("back", LAST_RELEASE)]:
         consortium.open(name, nodes)
         consortium.file(name, nodes)

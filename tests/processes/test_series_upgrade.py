@@ -2,14 +2,14 @@
 
 import pytest
 from consortium import CATALOGUE, Consortium, Node, each, utc
-from releases import LAST_RELEASE, OWN, Package, built, stage, switch_to, wait
+from releases import OWN, PACKAGED, Package, built, stage, switch_to, wait
 from test_series_terms import CUTOFF, DAY, TONIGHT, Series, is_open, state
 
 
 @pytest.fixture
 def series(consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch) -> Series:
     """Its folders are the last release's, so the package runs that."""
-    last = package.place(f"lib/{OWN - 1}", built(LAST_RELEASE))
+    last = package.place(f"lib/{OWN - 1}", built(PACKAGED))
     with monkeypatch.context() as patch:
         patch.setenv("PATH", str(last.parent), prepend=":")
         series = Series(consortium, monkeypatch)

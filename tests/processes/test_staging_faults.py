@@ -13,9 +13,9 @@ from pathlib import Path
 import pytest
 from consortium import PATIENCE, RECORDED, Consortium, Node, each, order, soon, start, switch
 from releases import (
-    LAST_RELEASE,
     NEXT,
     OWN,
+    PACKAGED,
     SEVEN,
     Package,
     approve,
@@ -322,7 +322,7 @@ def test_a_leaver_that_missed_two_rosters_and_an_upgrade_gets_its_results(
     consortium: Consortium, package: Package, release: int
 ) -> None:
     if release == OWN:
-        package.go_back_to(LAST_RELEASE)
+        package.go_back_to(PACKAGED)
     *stayers, leaver = nodes = consortium.found(SEVEN[:5])
     consortium.open("monday", nodes)
     consortium.file("monday", nodes)

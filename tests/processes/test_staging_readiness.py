@@ -10,9 +10,9 @@ from pathlib import Path
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch, utc
 from releases import (
-    LAST_RELEASE,
     NEXT,
     OWN,
+    PACKAGED,
     SEVEN,
     Package,
     approve,
@@ -104,7 +104,7 @@ def test_the_owner_hears_what_a_check_that_passes_has_said(
 
 
 def found_on_the_last_release(
-    consortium: Consortium, package: Package, build: str = LAST_RELEASE
+    consortium: Consortium, package: Package, build: str = PACKAGED
 ) -> list[Node]:
     package.go_back_to(build)
     return consortium.found()

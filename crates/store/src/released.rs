@@ -25,6 +25,11 @@ pub fn read(folder: &Path, name: &str) -> StoreDisk {
     StoreDisk::read_only(&folder.join(name))
 }
 
+/// The free bytes that [`read`] takes beside that disk, for a copy of its index without any holes.
+pub fn room_to_read(folder: &Path, name: &str) -> u64 {
+    fs::metadata(folder.join(name).join(index::FILE)).map_or(0, |index| index.len())
+}
+
 /// Whether there is, or was, a disk called `name`. One that has lost its files fails when it is read.
 pub fn has(folder: &Path, name: &str) -> Result<bool> {
     let is_there = |path: PathBuf| path.try_exists().at(&path);

@@ -73,6 +73,8 @@ pub enum TestEvent {
     Linked,
     /// The test run has every result, and stays for the others for a minute at most.
     Passed,
+    /// The test run gives up, as too few members are in it.
+    Alone,
 }
 
 #[cfg(test)]

@@ -193,6 +193,7 @@ async fn watch(hub: &Hub, release: u32, order: &TestOrder) -> io::Result<Finding
                         reached = Finding::Passed;
                         deadline = deadline.min(Instant::now() + AFTER_PASSING);
                     }
+                    Some(Ok(TestEvent::Alone)) => break reached,
                     Some(_) => {}
                     None => has_spoken = true,
                 }

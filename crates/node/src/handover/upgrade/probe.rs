@@ -21,6 +21,7 @@ use tidewater_protocol::{
     series::{Document, StandingTerms},
     this_manifest, this_release,
 };
+use tidewater_store::released;
 use tidewater_tables::Layout;
 
 /// The free disk that the new roster needs to start, beside the copy.
@@ -33,22 +34,31 @@ const READS: usize = 5;
 /// what the owner may have to do before the switch.
 pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<String>), Error> {
     let (manifest, config, roster) = (this_manifest()?, folder.config()?, folder.roster()?);
+    // First, as every other check takes some of that room.
+    check_room(folder)?;
     let mut advice = Vec::new();
     if let Some(state) = state {
         let state = check_state(folder, &roster, state)?;
-        check_conditions(folder, &callers_conditions(), Some(&state))?;
+        check_conditions(folder, &callers_conditions())?;
         advice.extend(advise_on_scales(folder, &state)?);
     }
     let (resources, banks) =
         (resources::measure(folder, &config, &roster), RosterFile::from(&roster).names());
-    check_room(folder)?;
     check_archive(folder)?;
-    check_layouts(folder)?;
+    let mut faults = faulty_layouts(folder)?;
     for (prefix, night) in nights(folder)? {
-        let refused = |cause| Error::Start(format!("the series {prefix:?} would not run: {cause}"));
         let needs = proposals::needs(&night, &banks);
-        needs.and_then(|needs| proposals::check_resources(&needs, &resources)).map_err(refused)?;
+        if let Err(cause) = needs.and_then(|needs| proposals::check_resources(&needs, &resources)) {
+            faults.push(format!("the series {prefix:?} would not run: {cause}"));
+        }
     }
+    // Only a running ledger takes a mended order, and after the switch that is this release's.
+    if let Some(fault) = faults.first()
+        && !has_switched(folder)?
+    {
+        return Err(Error::start(fault));
+    }
+    advice.extend(faults.iter().map(|fault| format!("once the node has switched, {fault}")));
     advice.extend(advise_on_dates(folder)?);
     let conditions = conditions::needed_of(owner(folder)?);
     Ok((Probed { manifest, conditions }, advice))
@@ -68,14 +78,8 @@ fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<Lasting
 }
 
 /// Refuses a node that could vote for the switch in a state that this release cannot take over.
-pub(super) fn check_conditions(
-    folder: &Folder,
-    can_keep: &[String],
-    state: Option<&Lasting>,
-) -> Result<(), Error> {
-    let (earlier, kept) = (owner(folder)?, state.map(|state| &state.kept));
-    let checked =
-        reread(|| conditions::check(earlier, can_keep, kept, &mut draft(folder, earlier)?));
+pub(super) fn check_conditions(folder: &Folder, can_keep: &[String]) -> Result<(), Error> {
+    let checked = conditions::check(owner(folder)?, can_keep);
     if checked.is_err() && has_switched(folder)? { Ok(()) } else { checked }
 }
 
@@ -100,22 +104,20 @@ fn advise_on_scales(folder: &Folder, state: &Lasting) -> Result<Vec<String>, Err
     Ok(advice.collect())
 }
 
-/// Refuses an order whose layout names another currency in words that the earlier release did not
+/// Names each order whose layout names another currency in words that the earlier release did not
 /// know. Each of its books would be refused at the cut-off.
-fn check_layouts(folder: &Folder) -> Result<(), Error> {
+fn faulty_layouts(folder: &Folder) -> Result<Vec<String>, Error> {
     let orders = reread(|| Ok(store::all(&mut draft(folder, owner(folder)?)?)))?;
-    for order in orders.values() {
-        let Some(text) = order.layouts().next() else { continue };
-        let layout = Layout::parse("", text).map_err(|fault| fault.cause);
-        if let Err(cause) = layout.and_then(|layout| layout.check_currency()) {
-            return Err(Error::Start(format!(
-                "the layout of the series {:?} would refuse every book: {cause}. Mend it, and give \
-                 it to `schedule set --layout`",
-                order.timetable.prefix
-            )));
-        }
-    }
-    Ok(())
+    let faults = orders.values().filter_map(|order| {
+        let layout = Layout::parse("", order.layouts().next()?).map_err(|fault| fault.cause);
+        let cause = layout.and_then(|layout| layout.check_currency()).err()?;
+        Some(format!(
+            "the layout of the series {:?} would refuse every book: {cause}. Mend it, and give \
+             it to `schedule set --layout`",
+            order.timetable.prefix
+        ))
+    });
+    Ok(faults.collect())
 }
 
 /// Only a book shows whether its dates need an order, so this cannot refuse.
@@ -135,8 +137,9 @@ fn advise_on_dates(folder: &Folder) -> Result<Option<String>, Error> {
 
 /// Nothing of the earlier release is erased before the copy is whole, so only what is free now counts.
 pub(super) fn check_room(folder: &Folder) -> Result<(), Error> {
-    let archive = folder.archive_path();
-    let needed = resources::taken_by(&archive.join(disk_name(owner(folder)?))) + SPARE;
+    let (archive, name) = (folder.archive_path(), disk_name(owner(folder)?));
+    let needed =
+        resources::taken_by(&archive.join(&name)) + released::room_to_read(&archive, &name) + SPARE;
     match resources::free_at(&archive) {
         Some(free) if free < needed => Err(Error::Start(format!(
             "a copy of the archive needs {} MiB, and the disk has {} MiB free",

@@ -14,6 +14,7 @@ use crate::{
     handover::staging::{TestEvent, TestOrder},
 };
 use std::{
+    cell::Cell,
     path::Path,
     sync::Arc,
     thread,
@@ -21,20 +22,22 @@ use std::{
 };
 use tidewater_base::{Digest, Revision, Roster};
 use tidewater_program::{Job, compile};
-use tidewater_protocol::{Cutoff, Proposal, decisions::Subject};
+use tidewater_protocol::{Cutoff, Proposal, TOLERATED_SKEW_MS, decisions::Subject};
 
 const POLL: Duration = Duration::from_millis(100);
 /// How long members have to approve their own jobs, before each takes up the commonest.
 const CANVASS: Duration = Duration::from_secs(10);
 /// How long a night waits for staged members that have not filed, once a quorum has.
 const STRAGGLERS: Duration = Duration::from_secs(20);
+/// How long a member waits for a quorum of links. The others begin by their own clocks, which may be that far apart.
+const ALONE: Duration = Duration::from_millis(TOLERATED_SKEW_MS + 10_000);
 /// How long a member that has passed stays for the others.
 const STAY: Duration = Duration::from_secs(60);
 /// The job of a consortium that has no series, and of a series that has none yet.
 const SAMPLE: &str = "input x: integer in 0 .. 9\noutput large: integer = sum(x) * sum(x) > 1\n";
 
 /// Founds a consortium with the folder's cards, and runs a night of each series on made-up books. It goes
-/// on trying until the process is ended.
+/// on trying for as long as a quorum does, or until the process is ended.
 ///
 /// It fails if this member could not follow, but only at the end, as the others may need it for their quorum.
 pub fn test_run(
@@ -43,18 +46,12 @@ pub fn test_run(
     order: &TestOrder,
     tell: impl Fn(TestEvent),
 ) -> Result<(), Error> {
-    let (own, real, mut nights) = (folder.identity()?, folder.config()?, nights(folder)?);
+    let (own, real) = (folder.identity()?, folder.config()?);
     if exists(scratch)? {
         return Err(Error::file(scratch, "it exists; name a new folder"));
     }
     // The disk and the staging may have changed since the probe.
     let (room, is_a_nodes) = (check_room(folder), scratch.starts_with(folder.data_path()));
-    let (own_folder, can_keep) = (folder.clone(), order.conditions.clone());
-    let check = thread::spawn(move || {
-        room?;
-        check_conditions(&own_folder, &can_keep, None)?;
-        check_archive(&own_folder)
-    });
     let network = real.network.for_scratch().map_err(Error::start)?;
     let Config {
         listen,
@@ -83,8 +80,17 @@ pub fn test_run(
     folder.recovery_keys()?.map_or(Ok(()), |keys| scratch.set_recovery_keys(&keys))?;
     scratch.set_roster(&test_roster(&own.roster, order.approval))?;
 
-    let run = Run { node: Node::start(&scratch)?, client: Client::for_folder(&scratch), order };
+    let (node, client) = (Node::start(&scratch)?, Client::for_folder(&scratch));
+    let run = Run { node, client, order, tell: &tell, alone_since: Cell::new(None) };
     run.node.hub().is_test_run.get_or_init(|| ());
+    // Only now, as the others do not wait for a member that is slow to read its archive.
+    let mut nights = nights(folder)?;
+    let (own_folder, can_keep) = (folder.clone(), order.conditions.clone());
+    let check = thread::spawn(move || {
+        room?;
+        check_conditions(&own_folder, &can_keep)?;
+        check_archive(&own_folder)
+    });
     run.until(|status| Ok(status.readiness >= Readiness::Active))?;
     tell(TestEvent::Linked);
     for prefix in &order.series {
@@ -133,6 +139,9 @@ struct Run<'a> {
     node: Node,
     client: Client,
     order: &'a TestOrder,
+    tell: &'a dyn Fn(TestEvent),
+    /// Since when too few members have been linked.
+    alone_since: Cell<Option<Instant>>,
 }
 
 impl Run<'_> {
@@ -143,12 +152,25 @@ impl Run<'_> {
     ) -> Result<(), Error> {
         loop {
             self.node.hub().failure().map_or(Ok(()), Err)?;
-            match self.client.status().and_then(&mut step) {
+            let status = self.client.status();
+            self.check_quorum(status.as_ref().is_ok_and(|status| status.margin >= 0))?;
+            match status.and_then(&mut step) {
                 Ok(true) => return Ok(()),
                 Err(cause) if !cause.is_transient() => return Err(Error::start(cause)),
                 _ => thread::sleep(POLL),
             }
         }
+    }
+
+    /// Gives up once the others seem to have left for good. They may be serving again, and need this bank for that.
+    fn check_quorum(&self, has_quorum: bool) -> Result<(), Error> {
+        let since = (!has_quorum).then(|| self.alone_since.get().unwrap_or_else(Instant::now));
+        self.alone_since.set(since);
+        if since.is_some_and(|since| since.elapsed() >= ALONE) {
+            (self.tell)(TestEvent::Alone);
+            return Err(Error::start("too few members are in the test run for a quorum"));
+        }
+        Ok(())
     }
 
     fn night(&self, name: &str, own: Option<Proposal>) -> Result<(), Error> {
