@@ -363,3 +363,14 @@ def test_the_columns_in_a_frames_folders_are_read(node: Client, tmp_path: Path) 
             with pytest.raises(InvalidError, match="no role"):
                 node.check("parts", *files)
     assert str(node.check("parts", *parts, negate={"side": "Short"})[0].net) == "486.65"
+
+
+def test_bytes_that_are_all_ascii_are_left_to_a_layouts_encoding(
+    node: Client, tmp_path: Path
+) -> None:
+    layout = tmp_path / "layout.txt"
+    layout.write_text("gross = 1..99\nencoding = utf-16le\n# a note\u2028round = floor\n")
+    parts = [f"cell,amount\n{row}\n".encode("utf-16-le") for row in ("a,5", "b,7")]
+    assert node.check("files", *parts, layout=layout)[0].net == 12
+    with pytest.raises(InvalidError, match="more than 2 decimal places"):
+        node.check("files", "cell,amount\na,5.0001\n".encode("utf-16-le"), layout=layout)

@@ -37,7 +37,10 @@ impl TextFile {
 
 impl From<&Source> for TextFile {
     fn from(Source { name, bytes, reading }: &Source) -> Self {
-        let text = str::from_utf8(bytes).ok().filter(|_| reading.encoding.is_none());
+        // Only the node knows the order's layout, and so the encoding. All read these bytes alike.
+        let is_plain = |byte: &u8| matches!(byte, b' '..=b'~' | b'\t' | b'\n' | b'\r');
+        let is_plain = reading.encoding.is_none() && bytes.iter().all(is_plain);
+        let text = str::from_utf8(bytes).ok().filter(|_| is_plain);
         let base64 = text.is_none().then(|| BASE64_STANDARD.encode(bytes));
         Self { name: name.clone(), text: text.map(Into::into), base64, reading: reading.clone() }
     }
@@ -76,5 +79,14 @@ mod tests {
         book.reading.layout = Some("gross = 1..99\nencoding = windows-1252\n".into());
         let read = read_book(&compile(job.into(), 4).unwrap(), &[], &[book.try_into().unwrap()]);
         assert_eq!(read.unwrap().totals[0].net, "20.00");
+    }
+
+    #[test]
+    fn bytes_that_happen_to_be_utf8_are_left_to_the_layouts_encoding() {
+        // UTF-16, ISO-2022-JP and GBK.
+        for bytes in [&b"a\0,\0"[..], b"\x1b$B;3ED\x1b(B", b"\xc3\xa9\xcc\xa8"] {
+            let arrived = Source::try_from(TextFile::from(&Source::new("book", bytes))).unwrap();
+            assert_eq!((&*arrived.bytes, arrived.reading.encoding), (bytes, None));
+        }
     }
 }

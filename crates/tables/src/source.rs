@@ -102,6 +102,15 @@ impl Source {
             })
         })?;
         let (text, encoding, damaged) = encoding.decode(bytes);
+        let is_legacy = encoding != UTF_8 && encoding.is_ascii_compatible();
+        if is_legacy && is_surely_utf8(bytes, encoding.is_single_byte()) {
+            return Err(self.error(format!(
+                "is UTF-8 text, and not {} as its options or its layout say, so its letters would be \
+                 garbled; give --encoding utf-8, or if the export has changed for good, run \
+                 `tidewater layout new` on it",
+                encoding.name()
+            )));
+        }
         if damaged {
             let offset = text.find(char::REPLACEMENT_CHARACTER).unwrap_or(0);
             let error = self.error(format!(
@@ -136,6 +145,26 @@ impl Source {
     pub(crate) fn error(&self, cause: impl Into<String>) -> Error {
         Error::new(&self.name, None, cause)
     }
+}
+
+/// Whether bytes are UTF-8 beyond ASCII, which text in an older encoding would not be by chance.
+///
+/// An older encoding takes nearly any bytes, so its decoder cannot say so.
+pub(crate) fn is_surely_utf8(bytes: &[u8], is_single_byte: bool) -> bool {
+    let Some(text) = str::from_utf8(bytes).ok().filter(|text| !text.is_ascii()) else {
+        return false;
+    };
+    // These are what `É’` and `ß“` are as UTF-8.
+    let is_telling =
+        |c: char| !matches!(c, ..'\u{80}' | '\u{240}'..'\u{2c0}' | '\u{700}'..'\u{800}');
+    if is_single_byte {
+        return text.contains(is_telling);
+    }
+    // One Chinese character in ten is valid UTF-8, but seldom as a letter within a Latin word.
+    let is_in_word = |(one, other): (char, char)| {
+        one.is_ascii() != other.is_ascii() && one.is_alphabetic() && other.is_alphabetic()
+    };
+    text.len() - text.chars().count() >= 4 || text.chars().zip(text.chars().skip(1)).any(is_in_word)
 }
 
 /// The line that holds the first text at or after a byte offset. Only errors pay for counting.

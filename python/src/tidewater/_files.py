@@ -25,6 +25,8 @@ Data: TypeAlias = (
 # The node's own limit. Checking it here spares reading and sending a file that it would refuse.
 MAX_FILE_BYTES = 256 << 20
 _FIGURES = ("layout", "expect_rows", "expect_net", "expect_gross")
+# The bytes that every encoding reads alike.
+_PLAIN = b"\t\n\r" + bytes(range(ord(" "), ord("~") + 1))
 
 
 class Reading(TypedDict, total=False):
@@ -88,7 +90,8 @@ class File:
     options: dict[str, Any]
 
     def as_json(self) -> dict[str, Any]:
-        if "encoding" not in self.options and self.content.isascii():
+        # Only the node knows the order's layout, and so the encoding.
+        if "encoding" not in self.options and not self.content.translate(None, _PLAIN):
             return {"name": self.name, "text": self.content.decode(), **self.options}
         return {
             "name": self.name,
@@ -118,7 +121,8 @@ def _all(given: Any) -> list[Any]:
 def layout_text(path: str | os.PathLike[str]) -> str:
     """A layout without its comments, so that it fits in a query."""
     try:
-        lines = Path(path).read_text("utf-8-sig").splitlines()
+        # The node ends no line at a form feed or U+2028, as `splitlines` would.
+        lines = Path(path).read_text("utf-8-sig").removesuffix("\n").split("\n")
     except UnicodeDecodeError:
         raise InvalidError(f"{os.fspath(path)}: is not UTF-8 text") from None
     return "".join("\n" if line.lstrip().startswith("#") else f"{line}\n" for line in lines)

@@ -188,6 +188,25 @@ fn gzip_and_other_encodings_are_read() {
 }
 
 #[test]
+fn utf8_is_not_read_under_an_older_encoding() {
+    let book = |note: &str| format!("cell,amount,note\nacme/fx,900.00,{note}\n");
+    let under = |encoding| format!("encoding {encoding}, ignore note");
+    for (encoding, note) in [
+        ("windows-1252", "M\u{fc}ller"),
+        ("windows-1251", "\u{411}\u{430}\u{43d}\u{43a}"),
+        ("gbk", "M\u{fc}ller"),
+        ("gbk", "\u{5c71}\u{7530}"),
+        ("shift_jis", "Caf\u{e9}"),
+    ] {
+        refused(book(note), &under(encoding), &["is UTF-8 text", "--encoding utf-8"]);
+        gives(format!("\u{feff}{}", book(note)), &under(encoding), "900.00");
+    }
+    // These are the bytes of `CAFÉ’S`, and of a distillery's name.
+    gives(book("CAF\u{252}S"), &under("windows-1252"), "900.00");
+    gives(book("\u{e9}\u{328}"), &under("gbk"), "900.00");
+}
+
+#[test]
 fn a_workbook_is_read_as_a_spreadsheet_shows_it() {
     let workbook = |sheets: &[(&str, f64)]| {
         let mut workbook = Workbook::new();
