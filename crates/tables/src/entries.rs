@@ -30,6 +30,7 @@ use rollups::Rollups;
 pub(crate) use runs::rarity;
 use std::hash::BuildHasher;
 use subtotals::Marks;
+pub(crate) use subtotals::Sum;
 use tidewater_program::InputDeclaration;
 use unmarked::Unmarked;
 
@@ -151,8 +152,9 @@ impl<'a, 'k> Entries<'a, 'k> {
         }
         let (currency, is_vouched) = (self.demands.currency, self.demands.vouches_for(sheet));
         currency.iter().try_for_each(|code| check_columns(sheet, &array.name, code))?;
-        let numbers =
-            Numbers::new(sheet, array.axes.len(), &array.name, array.scale).in_currency(currency);
+        let numbers = Numbers::new(sheet, array.axes.len(), &array.name, array.scale)
+            .in_currency(currency)
+            .with_inferred_mark(shape.has_inferred_comma());
         let sets_aside = sets_aside(sheet);
         let night = sheet.reading().expect_date.as_ref().and_then(|day| day.parse().ok());
         let mut marks = Marks::new(sheet, self.units.len());

@@ -5,6 +5,7 @@
 
 mod dates;
 mod draft;
+pub(crate) mod names;
 mod shape;
 
 pub use draft::{Draft, draft_layout, plan_of_sample};
@@ -95,10 +96,8 @@ impl Layout {
                 return Err(refuse(Some(number), "expected a line such as `ignore = desk`".into()));
             };
             let option = option.replace('_', "-");
-            let repeats = ["gross", "column", "where", "constant", "negate", "keep-sign", "ignore"];
-            if !repeats.iter().chain(&Shape::LISTS).any(|own| *own == option)
-                && given.contains(&option)
-            {
+            let mut repeats = ["gross"].iter().chain(&Reading::LISTS).chain(&Shape::LISTS);
+            if !repeats.any(|own| *own == option) && given.contains(&option) {
                 return Err(refuse(Some(number), format!("`{option}` is given twice")));
             }
             layout.set(&option, value).map_err(|cause| refuse(Some(number), cause))?;
@@ -145,7 +144,7 @@ impl Layout {
 
     /// Gives a file these options, below its own. Every value of a column of sides must be listed.
     pub(crate) fn apply(&mut self, own: &mut Reading) {
-        self.shape.yield_to(own);
+        self.shape.yield_to(own, &self.reading);
         own.inherit(&self.reading);
         if let Some(name) = self.reading.negate.keys().next().filter(|_| own.keep_sign.is_empty()) {
             own.keep_sign.insert(name.clone(), Vec::new());

@@ -31,6 +31,8 @@ pub(crate) struct Numbers<'a> {
     evidence: OnceCell<MarkEvidence>,
     /// Whether a number that shows its mark has three places or more.
     long_places: OnceCell<bool>,
+    /// Whether the options' decimal mark is only that of a layout's sample.
+    is_inferred: bool,
 }
 
 /// What is known of a column's decimal mark.
@@ -44,9 +46,26 @@ struct MarkEvidence {
 
 impl<'a> Numbers<'a> {
     pub fn new(sheet: &'a Sheet, column: usize, name: &'a str, scale: u32) -> Self {
-        let (shown, currency, foreign, evidence, long_places) = Default::default();
+        let (shown, currency, foreign, evidence, long_places, is_inferred) = Default::default();
         let places = &sheet.places[column];
-        Self { sheet, places, shown, currency, foreign, name, scale, evidence, long_places }
+        Self {
+            sheet,
+            places,
+            shown,
+            currency,
+            foreign,
+            name,
+            scale,
+            evidence,
+            long_places,
+            is_inferred,
+        }
+    }
+
+    /// The same, where only a layout's sample may have given the decimal mark. An English export's
+    /// `1,500` is then not taken for one and a half.
+    pub fn with_inferred_mark(self, is_inferred: bool) -> Self {
+        Self { is_inferred, ..self }
     }
 
     /// The same, but a format must not show another currency than this.
@@ -280,7 +299,7 @@ impl<'a> Numbers<'a> {
         // Only a sign before exactly three digits could group thousands.
         let sign = digits.len().checked_sub(4).map(|at| digits[at]);
         if !matches!(sign, Some(b'.' | b','))
-            || reading.decimal.is_some()
+            || (reading.decimal.is_some() && !self.is_inferred)
             || !decimal::is_number(text)
             || DecimalMark::shown_by(text).is_some()
         {

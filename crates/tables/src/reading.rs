@@ -161,6 +161,9 @@ macro_rules! spelled {
 spelled!(Unknown, Footer, Subtotals, Splits, DateOrder, DecimalMark, Rounding, crate::Controls);
 
 impl Reading {
+    /// The options that may be repeated.
+    pub const LISTS: [&str; 6] = ["column", "where", "constant", "negate", "keep-sign", "ignore"];
+
     /// Sets an option as a command line or a query spells it, such as `where` to `desk=rates`.
     pub fn set(&mut self, option: &str, value: &str) -> Result<(), String> {
         let split = |example: &str| {

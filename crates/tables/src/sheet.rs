@@ -13,6 +13,7 @@ use crate::{
     control::Control,
     decimal::is_number,
     filter::Filter,
+    layout::names,
     rows::{MAX_FOOTER_LINES, Rows, ends_in_quotes, reader, unquote},
     sides::Sides,
     source::{line_at, line_ends},
@@ -470,7 +471,13 @@ impl Sheet<'_> {
     }
 
     pub fn ignores(&self, place: usize) -> bool {
-        [&*self.fields[place], &self.name_at(place)].iter().any(|it| ignores(self.reading(), it))
+        self.ignores_by_name(place) || ignores(self.reading(), &self.name_at(place))
+    }
+
+    /// Whether an option ignores a column by its name, or by what lasts of that.
+    pub fn ignores_by_name(&self, place: usize) -> bool {
+        let name = &self.fields[place];
+        ignores(self.reading(), name) || ignores(self.reading(), &names::of_column(name))
     }
 
     /// The place and name of each column that is no key and no amount.

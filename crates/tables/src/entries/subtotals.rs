@@ -17,7 +17,7 @@ const NEARLY: u128 = 10_000;
 
 /// Some rows of one entry.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Sum {
+pub(crate) struct Sum {
     pub rows: u32,
     /// In [fine](Unrounded::fine) parts.
     pub amount: i128,

@@ -4,9 +4,10 @@
 use super::{
     Controls, Layout, Shape,
     dates::{fitting_orders, follow_the_night},
+    names,
 };
 use crate::{
-    Book, DecimalMark, Error, MAX_ENTRIES, Occasion, Source,
+    Book, DecimalMark, Error, MAX_ENTRIES, Occasion, Reading, Source,
     book::{decode_book, find_inputs},
     currency::{Question, question},
     days::Moment,
@@ -86,6 +87,8 @@ pub fn draft_layout(
         let numbers = Numbers::new(sheet, sheet.places.len() - 1, "", 0);
         has_commas &= numbers.mark() == DecimalMark::Comma;
     }
+    ignore_by_name(&sheets, &mut options);
+    let stated = options.decimal;
     // Another night's amounts may all be like `1.500`, and not show it.
     options.decimal = options.decimal.or(has_commas.then_some(DecimalMark::Comma));
     for (name, negated) in &options.negate {
@@ -101,13 +104,20 @@ pub fn draft_layout(
             "{name:?} is held to one day for ever. For each night's own: where = {name}={NIGHT}"
         ));
     }
-    doubts.extend(columns.values().filter_map(Column::doubt));
+    // Beside secret keys, any column may name the same clients.
+    let may_quote = plan.declarations().secret_axis().is_none();
+    doubts.extend(columns.values().filter_map(|column| column.doubt(may_quote)));
     let has_last_lines = texts.iter().all(|text| text.control.is_some());
     layout.totals = totals.or(has_last_lines.then_some(Controls::LastLine)).unwrap_or_default();
     layout.final_newline = texts.iter().all(|text| text.is_whole);
     drop(inputs);
     drop(texts);
     for (option, value) in options.lasting() {
+        if value.contains(['\n', '\r']) {
+            let cause =
+                format!("has a line break in a value of `{option}`, which no layout can hold");
+            return Err(Error::new("the sample", None, cause));
+        }
         layout.reading.set(option, &value).expect("options can be set as they are spelled");
     }
     let comments: String = doubts.iter().map(|doubt| format!("# {doubt}\n")).collect();
@@ -121,16 +131,34 @@ pub fn draft_layout(
     let saved = Layout::parse("the layout", &format!("{layout}{comments}"))?;
     // A sample need not come with the totals that each night will.
     let totals = Some(saved.totals).filter(|it| *it != Controls::Options).unwrap_or_default();
+    files.iter_mut().for_each(|file| file.reading.decimal = stated);
     let occasion = Occasion { layout: Some(&Layout { totals, ..saved }), ..Occasion::default() };
     let sample = unordered.map_or_else(|| read_book_for(plan, banks, files, occasion), Err);
     let seen = sample.as_ref().map_or(&[][..], |book| &book.seen);
     if !seen.is_empty() {
-        layout.shape.complete(seen, &options);
+        layout.shape.complete(seen, &options, stated);
     }
     let marks = Vec::from_iter(seen.iter().flat_map(|own| own.open_marks().iter().cloned()));
     let question =
         layout.currency.as_ref().and_then(|code| question(&amounts, &marks, &options, code));
     Ok(Draft { sample, text: format!("{layout}{comments}"), doubts, question })
+}
+
+/// Puts names in the place of positions such as `#3`, where another column may stand on another night.
+fn ignore_by_name(sheets: &[&Sheet], options: &mut Reading) {
+    let named = |given: &String| {
+        let own = sheets.iter().flat_map(|sheet| {
+            // Beside a filter, `ignore` with the column's name would leave rows out.
+            let is_filtered = |place| sheet.filters.iter().any(|filter| filter.place == place);
+            let places = (0..sheet.fields.len()).filter(move |place| !is_filtered(*place));
+            let places = places.filter(|place| sheet.name_at(*place) == **given);
+            places.map(|place| names::of_column(&sheet.fields[place]))
+        });
+        let own = Vec::from_iter(own);
+        if own.is_empty() { vec![given.clone()] } else { own }
+    };
+    options.ignore =
+        IndexSet::<_>::from_iter(options.ignore.iter().flat_map(named)).into_iter().collect();
 }
 
 /// The clearing job over a sample's own cells, for a sender who has no catalogue at hand.
@@ -176,7 +204,7 @@ fn survey(sheet: &Sheet, columns: &mut BTreeMap<String, Column>) {
     let keys: Vec<_> = places.iter().map(|place| fold(&sheet.fields[*place])).collect();
     for (place, key) in places.iter().zip(&keys) {
         let column = columns.entry(key.clone()).or_default();
-        column.name = sheet.name_at(*place).into();
+        column.name = names::of_column(&sheet.fields[*place]);
         column.is_used = sheet.used_places().any(|used| used == *place);
         column.is_ignored = sheet.ignores(*place);
     }
@@ -205,7 +233,7 @@ fn survey(sheet: &Sheet, columns: &mut BTreeMap<String, Column>) {
 
 impl Column {
     /// What it may hold that would bear on the sums, and the line that would say so.
-    fn doubt(&self) -> Option<String> {
+    fn doubt(&self, may_quote: bool) -> Option<String> {
         let Self { name, values, .. } = self;
         let all = |is: fn(&str) -> bool| values.iter().all(|value| is(value));
         let are_days = all(|value| Moment::of(value, None).is_some());
@@ -215,6 +243,8 @@ impl Column {
                 .split([' ', '_'])
                 .any(|word| NEGATIVE.iter().any(|it| it.eq_ignore_ascii_case(word)))
         };
+        let quoted =
+            |it: &str| if may_quote { it.escape_debug().to_string() } else { "VALUE".into() };
         let guess = match &values[..] {
             _ if self.is_used => return None,
             [] if self.is_ignored || name.is_empty() => return None,
@@ -226,21 +256,22 @@ impl Column {
                 "has several dates. Those of trades add up. For those of reports: where = {name}={NIGHT}"
             ),
             [one] if !self.has_blanks => {
-                let one = one.escape_debug();
+                let one = quoted(one);
                 format!("has one value. If no other would add up: constant = {name}={one}")
             }
             [_, _, ..] if are_currencies => {
                 "has several currencies, which add up only if the amounts are converted.".into()
             }
             _ if let Some(side) = values.iter().find(is_negative) => {
-                let side = side.escape_debug();
+                let side = quoted(side);
                 format!("may give sides. If the amounts have no signs: negate = {name}={side}")
             }
             _ if self.has_blanks && !all(is_number) => {
                 "is blank in some rows. If those are totals, they count twice.".into()
             }
             _ if values.len() <= MAX_VALUES => {
-                format!("has {values:?}. Sides need `negate`. Periods or units need `where`.")
+                let values = if may_quote { format!("{values:?}") } else { "few values".into() };
+                format!("has {values}. Sides need `negate`. Periods or units need `where`.")
             }
             _ if self.is_ignored => return None,
             _ => format!("has many values. If they have no bearing on the sums: ignore = {name}"),

@@ -3,6 +3,7 @@
 //! `layout new` finds it once, with a person at hand. A night's export that has changed is then
 //! refused for that change, and nothing is worked out anew. A layout of version 0.5 pins none of it.
 
+use super::names::{self, DATE, NUMBER};
 use crate::{
     DecimalMark, Error, Reading,
     sheet::{Sheet, fields_of, fold},
@@ -11,13 +12,15 @@ use std::{collections::BTreeSet, fmt};
 
 /// How a layout spells that its sample had nothing of some kind.
 const NONE: &str = "none";
+/// Stands for any sheet. No sheet's name can have this sign.
+const ANY: &str = "*";
 
 /// What a layout pins. A part that is absent is not checked.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Shape {
-    /// The columns of each of the sample's tables.
+    /// The columns of each of the sample's tables, by their [lasting names](names).
     headers: BTreeSet<Vec<String>>,
-    /// The sheets that those were in.
+    /// The sheets that those were in, likewise.
     sheets: BTreeSet<String>,
     /// The decimal mark that its amounts showed.
     decimal: Option<DecimalMark>,
@@ -27,6 +30,8 @@ pub(crate) struct Shape {
     total_lines: Option<usize>,
     /// The width of the codes in the column after the amount, as of `001` and `120`.
     code_digits: Option<usize>,
+    /// Whether only the sample's amounts have said that the decimal mark is a comma.
+    has_inferred_comma: bool,
 }
 
 /// What reading one table has shown, beside its header.
@@ -51,30 +56,25 @@ impl Shape {
 
     /// The part of a sample's shape that its headers show.
     pub fn of_headers(sheets: &[&Sheet]) -> Self {
-        let names: Vec<_> = sheets.iter().filter_map(|sheet| sheet.text.sheet.clone()).collect();
-        // A sheet that is named after its day has another name each night.
-        let is_lasting = |name: &String| {
-            let stem = name.strip_suffix('1').unwrap_or(name);
-            !stem.contains(char::is_numeric)
-                && !name.contains(char::is_control)
-                && name.trim() == name
-        };
+        let name = |sheet: &&Sheet| sheet.text.sheet.as_deref().map(names::of_sheet);
+        let mut names: BTreeSet<_> = sheets.iter().filter_map(name).collect();
+        names.extend(names.is_empty().then(|| ANY.into()));
         Self {
             headers: sheets.iter().map(|sheet| header(sheet)).collect(),
-            sheets: if names.iter().all(is_lasting) {
-                names.into_iter().collect()
-            } else {
-                BTreeSet::new()
-            },
+            sheets: names,
             code_digits: alike(sheets.iter().map(|sheet| code_digits(sheet))).flatten(),
             ..Self::default()
         }
     }
 
-    /// Adds what reading the sample's tables has shown.
-    pub fn complete(&mut self, seen: &[Seen], options: &Reading) {
+    /// Adds what reading the sample's tables has shown. `stated` is the decimal mark that a person gave.
+    pub fn complete(&mut self, seen: &[Seen], options: &Reading, stated: Option<DecimalMark>) {
         let shown = seen.iter().filter_map(|own| own.decimal);
-        self.decimal = alike(shown).filter(|_| options.decimal.is_none());
+        // A comma that a person has stated is repeated here, which tells it from an inferred one.
+        self.decimal = match stated {
+            None => alike(shown),
+            Some(mark) => Some(mark).filter(|mark| *mark == DecimalMark::Comma),
+        };
         self.marks = seen.iter().flat_map(|own| own.marks.iter().cloned()).collect();
         self.marks.extend(self.marks.is_empty().then(|| NONE.into()));
         let counts = seen.iter().map(|own| own.total_lines);
@@ -112,12 +112,19 @@ impl Shape {
         self.total_lines.is_some()
     }
 
+    pub fn has_inferred_comma(&self) -> bool {
+        self.has_inferred_comma
+    }
+
     pub fn code_digits(&self) -> Option<usize> {
         self.code_digits
     }
 
     /// Gives up what a command's own options say otherwise.
-    pub fn yield_to(&mut self, own: &Reading) {
+    pub fn yield_to(&mut self, own: &Reading, saved: &Reading) {
+        self.has_inferred_comma = self.is_pinned()
+            && saved.decimal == Some(DecimalMark::Comma)
+            && own.decimal.or(self.decimal).is_none();
         if !own.columns.is_empty() && self.is_pinned() {
             self.headers = [Vec::new()].into();
         }
@@ -128,12 +135,17 @@ impl Shape {
 
     /// Refuses a table of another shape. Control totals that it has met vouch for its last lines.
     pub fn check(&self, sheet: &Sheet, seen: &Seen, is_vouched: bool) -> Result<(), Error> {
-        let own: BTreeSet<_> = header(sheet).iter().map(|name| fold(name)).collect();
+        let positions = (0..sheet.fields.len()).map(|place| fold(&sheet.name_at(place)));
+        let all = header(sheet).into_iter().chain(sheet.fields.iter().cloned());
+        let own: BTreeSet<_> = all.map(|name| fold(&name)).chain(positions).collect();
         let lacked = self
             .headers
             .iter()
             .map(|names| Vec::from_iter(names.iter().filter(|name| !own.contains(&fold(name)))));
-        let is_new_sheet = |name: &&String| !self.sheets.is_empty() && !self.sheets.contains(*name);
+        let is_new_sheet = |name: &&String| {
+            let is_it = |own: &String| own == ANY || names::of_sheet(own) == names::of_sheet(name);
+            !self.sheets.is_empty() && !self.sheets.iter().any(is_it)
+        };
         let is_new_mark = |mark: &&String| !self.marks.is_empty() && !self.marks.contains(*mark);
         let change = if let Some(name) =
             lacked.min_by_key(Vec::len).and_then(|names| names.first().copied())
@@ -154,19 +166,54 @@ impl Shape {
                 seen.total_lines
             )
         } else {
-            return Ok(());
+            return if is_vouched { Ok(()) } else { self.check_unnamed(sheet) };
         };
         Err(sheet.text.refusal(format!(
             "{change} unlike its layout's sample; export it as before, or if the export has changed \
              for good, run `tidewater layout new` on it"
         )))
     }
+
+    /// Refuses a column or a sheet whose name the layout lacks, and which may so be another than the
+    /// sample's. Only `layout new` can mend that, since the name is nowhere else.
+    fn check_unnamed(&self, sheet: &Sheet) -> Result<(), Error> {
+        let by_position = (0..sheet.fields.len()).find(|&place| {
+            let position = sheet.name_at(place);
+            position != sheet.fields[place]
+                && self.headers.iter().flatten().any(|name| *name == position)
+                && sheet.ignores(place)
+                && !sheet.ignores_by_name(place)
+                && sheet.used_places().all(|used| used != place)
+                && !names::of_column(&sheet.fields[place]).contains(NUMBER)
+        });
+        // A sample in a workbook left no `in-sheet` only if its sheet's name had a digit.
+        let may_be_another = |name: &&String| {
+            let name = names::of_sheet(name);
+            let is_first =
+                name.strip_suffix('1').is_some_and(|it| it.chars().all(char::is_alphabetic));
+            let was_text = self.decimal.or(sheet.reading().decimal).is_some();
+            !is_first && (name.contains(char::is_numeric) || !(was_text || name.contains(DATE)))
+        };
+        let is_open = self.is_pinned() && self.sheets.is_empty() && sheet.reading().sheet.is_none();
+        let (what, cure) = if let Some(place) = by_position {
+            (format!("column {}", sheet.name_at(place)), "ignore that column by its name")
+        } else if is_open && sheet.text.sheet.as_ref().filter(may_be_another).is_some() {
+            ("sheet".into(), "give --sheet")
+        } else {
+            return Ok(());
+        };
+        Err(sheet.text.refusal(format!(
+            "its layout does not have the name of the {what}, so that may be another than the \
+             sample's; run `tidewater layout new` again on a book that is right, or {cure}"
+        )))
+    }
 }
 
-/// The names of a table's columns, as messages give them.
+/// The lasting names of a table's columns. pandas saves a frame's index only if rows were left out of it.
 fn header(sheet: &Sheet) -> Vec<String> {
-    let places = (0..sheet.fields.len()).filter(|place| !sheet.fields[*place].is_empty());
-    places.map(|place| sheet.name_at(place).into_owned()).collect()
+    let named =
+        sheet.fields.iter().filter(|it| !it.is_empty() && !it.starts_with("__index_level_"));
+    named.map(|name| names::of_column(name)).collect()
 }
 
 /// The width of the fields after the amount, if they are codes that a comma could join to it.

@@ -4,7 +4,7 @@ use super::Rows;
 use crate::{
     Error, Rounding,
     decimal::is_number,
-    entries::rarity,
+    entries::{Sum, rarity},
     filter::{Filter, Match},
     ids::{BLOCK_ROWS, Block, Id},
     numbers::Numbers,
@@ -51,6 +51,27 @@ impl Rows<'_> {
                     && (numbers.read_unrounded(line).is_ok_and(is_sum) || is_count())
                     && (says_total || are_counted || !line.is_like(&last_rows, numbers))
             };
+            // A file that is cut after a row without its label has the right count of such lines.
+            let is_bare =
+                are_counted && line.details().next().is_none() && line.has_amount_and_no_total();
+            if is_bare && self.total_lines() == 1 {
+                let amount = line.field(self.sheet.places.len() - 1);
+                let is_total = |own: Unrounded| {
+                    let sums =
+                        above.iter().flat_map(|it| [it.net, it.gross]).chain([net]).flatten();
+                    let rows = u32::try_from(above[0].rows).unwrap_or(u32::MAX);
+                    { sums }.any(|sum| Sum { rows, amount: sum.fine() }.is(own.fine()))
+                        || above.iter().any(|it| amount.parse() == Ok(it.rows))
+                        || is_sum(own)
+                };
+                return match numbers.read_unrounded(line).map_or(true, is_total) {
+                    true => Ok(()),
+                    false => Err(line.error(
+                        "this line has no label and is not the total of the rows, so the file may be \
+                         cut short; fill in its label, or for a total make it Total or give --expect-net",
+                    )),
+                };
+            }
             if !line.may_be_unlabelled_row() || is_footer() {
                 return Ok(());
             }

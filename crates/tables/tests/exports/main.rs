@@ -10,6 +10,7 @@ mod folders;
 mod layouts;
 mod lines;
 mod lookalikes;
+mod names;
 mod parquet;
 mod shapes;
 mod subtotals;

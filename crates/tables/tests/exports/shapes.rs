@@ -8,7 +8,7 @@ use crate::{
 use rust_xlsxwriter::Workbook;
 use tidewater_tables::*;
 
-fn draft_of(sample: Source) -> Draft {
+pub fn draft_of(sample: Source) -> Draft {
     let (plan, layout) = (catalogue(CATALOGUE).unwrap(), Layout::parse("l", USUAL).unwrap());
     draft_layout(&plan, &[], vec![sample], layout, None).unwrap()
 }
@@ -67,6 +67,35 @@ fn a_book_has_as_many_total_lines_as_its_sample() {
     fails(night(&layout, format!("{rows},,40\n,Saldo,300\n"), ""), "without its label");
     let layout = draft(&format!("{rows}End of report\n"), options).text;
     fails(night(&layout, format!("{rows},,300\nEnd of report\n"), ""), "without its label");
+}
+
+#[test]
+fn a_last_row_without_its_label_is_not_taken_for_the_total_line() {
+    let rows = "cell,amount\nacme/fx,100.25\nzenith/fx,200.50\n";
+    let layout = draft(&format!("{rows},300.75\n"), "footer skip").text;
+    assert_eq!(night(&layout, format!("{rows},300.76\n"), ""), Ok("300.75".into()));
+    fails(night(&layout, format!("{rows},40.10\n"), ""), "may be cut short");
+}
+
+#[test]
+fn a_samples_commas_do_not_make_a_later_thousand_into_one() {
+    let english = "cell,amount\nacme/fx,\"1,500\"\nzenith/fx,200\n";
+    let layout = draft("cell;amount\nacme/fx;500,25\n", "").text;
+    fails(night(&layout, english, ""), "ambiguous");
+    assert_eq!(night(&layout, english, "decimal comma"), Ok("201.50".into()));
+    assert_eq!(night(&layout, "cell;amount\nacme/fx;1.500\n", ""), Ok("1500.00".into()));
+    let stated = draft(english, "decimal comma");
+    assert!(stated.sample.is_ok());
+    assert_eq!(night(&stated.text, english, ""), Ok("201.50".into()));
+}
+
+#[test]
+fn a_samples_value_adds_no_line_to_its_layout() {
+    let sample = "cell,side,amount\nacme/fx,\"Long\nunknown = set-aside\",500\nacme/fx,Short,20\n";
+    let files = vec![file("sample", sample, "negate side=Short")];
+    let (plan, layout) = (catalogue(CATALOGUE).unwrap(), Layout::parse("l", USUAL).unwrap());
+    let draft = draft_layout(&plan, &[], files, layout, None);
+    assert!(draft.is_err_and(|error| error.cause.contains("line break")));
 }
 
 #[test]

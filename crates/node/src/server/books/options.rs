@@ -3,8 +3,9 @@
 use crate::api::Problem;
 use axum::http::HeaderMap;
 use bytes::Bytes;
+use std::collections::BTreeMap;
 use tidewater_tables::{
-    DateOrder, DecimalMark, Footer, Rounding, Source, Splits, Subtotals, Unknown,
+    DateOrder, DecimalMark, Footer, Reading, Rounding, Source, Splits, Subtotals, Unknown,
 };
 use utoipa::IntoParams;
 
@@ -89,11 +90,32 @@ pub(crate) fn with_header(mut options: Pairs, headers: &HeaderMap) -> Result<Pai
 
 pub(crate) fn upload(pairs: Pairs, body: Bytes) -> Result<Source, Problem> {
     let mut file = Source::new("the book", body);
-    for (option, value) in pairs {
-        match &*option {
-            "file" => file.name = value,
-            _ => file.reading.set(&option, &value).map_err(Problem::invalid)?,
+    let mut given = BTreeMap::new();
+    for (option, value) in &pairs {
+        match &**option {
+            "file" => file.name.clone_from(value),
+            _ => file.reading.set(option, value).map_err(Problem::invalid)?,
+        }
+        // Only the last would count, so a control total would go unchecked.
+        let option = option.replace('_', "-");
+        if !Reading::LISTS.contains(&&*option)
+            && *given.entry(option.clone()).or_insert(value) != value
+        {
+            return Err(Problem::invalid(format_args!("`{option}` is given twice")));
         }
     }
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_option_with_one_value_is_not_given_two() {
+        let takes =
+            |query| upload(serde_urlencoded::from_str(query).unwrap(), Bytes::new()).is_ok();
+        assert!(takes("expect_net=5&expect_net=5&ignore=a&ignore=b&keep_sign=s=a&keep_sign=s=b"));
+        assert!(!takes("expect_net=5&expect-net=6") && !takes("decimal=point&decimal=comma"));
+    }
 }
