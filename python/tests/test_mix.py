@@ -11,10 +11,10 @@ from tidewater import InvalidError, mix
 PRIME = 2**61 - 1
 
 
-def summed(books: list[tuple[str, str]], sums: int) -> tuple[list[int], list[int]]:
+def summed(books: list[tuple[str, str, str]], sums: int) -> tuple[list[int], list[int]]:
     tags, words = [0] * sums, [0] * 12 * sums
     for book in books:
-        own, text = ([*csv.reader(io.StringIO(table))][1:] for table in book)
+        own, text, _ = ([*csv.reader(io.StringIO(table))][1:] for table in book)
         for power in range(sums):
             powers = [pow(int(tag), power + 1, PRIME) for _, tag in own]
             tags[power] += sum(powers)
@@ -48,3 +48,8 @@ def test_tags_repeat_only_for_the_same_seed_session_place_and_text() -> None:
 def test_a_report_cannot_steer_a_terminal() -> None:
     book = mix.encode(["a\x1b[2J\u202eb"], "tips", b"seed")
     assert mix.decode(*summed([book], 2)) == ["a\ufffd[2J\ufffdb"]
+
+
+def test_reports_from_an_iterator_are_refused_and_not_left_out() -> None:
+    with pytest.raises(InvalidError, match="a list of reports"):
+        mix.encode(iter(["a"]), "tips", b"seed")  # type: ignore[arg-type]

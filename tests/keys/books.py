@@ -56,7 +56,7 @@ def make(kind: str, banks: int, rows: int, folder: Path) -> None:
         for bank in range(banks):
             (own := folder / f"bank-{bank:03}").mkdir()
             tables = mix.encode(reports(bank, rows), "trial", bank.to_bytes(32))
-            for name, table in zip(("tags.csv", "words.csv"), tables, strict=True):
+            for name, table in zip(("tags.csv", "words.csv", "salt.csv"), tables, strict=True):
                 (own / name).write_text(table)
     else:
         for bank in range(banks):

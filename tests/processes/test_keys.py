@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 import pytest
@@ -177,11 +178,38 @@ def test_anonymous_reports_reach_everyone_and_a_liar_spoils_only_its_own(
         mix.submit(client, "tips", own, seed=seed)
     tags = consortium.write("tags.csv", "report,tag\n0,5\n1,5\n2,0\n3,9\n")
     words = f"report,word,text\n0,0,65\n1,0,66\n2,0,67\n3,0,{2**60}\n3,1,27\n"
-    nodes[3].ok("submit", "tips", tags, consortium.write("words.csv", words))
+    salt = consortium.write("salt.csv", "grain,salt\n0,1\n1,2\n2,3\n")
+    nodes[3].ok("submit", "tips", tags, consortium.write("words.csv", words), salt)
     consortium.finish("tips", nodes)
     wanted = [*sorted(text for own in texts for text in own), "\N{REPLACEMENT CHARACTER}" * 2]
     assert mix.read(clients[0], "tips", seed=seeds[0]) == wanted
     assert not seeds[0].exists() and seeds[1].stat().st_mode & 0o077 == 0
+
+
+def test_only_the_seed_proves_who_wrote_an_anonymous_report(consortium: Consortium) -> None:
+    nodes = consortium.found()
+    source = nodes[0].ok("program", "example", "reports")
+    consortium.open("tips", nodes, ["--program", consortium.write("reports.tw", source)])
+    texts, seeds = [["One dealer front-runs the fixing."], [], [], []], []
+    for node, own in zip(nodes, texts, strict=True):
+        mix.submit(Client.from_folder(node.folder), "tips", own, seed=node.folder / "seed")
+        seeds.append((node.folder / "seed").read_bytes())
+    consortium.finish("tips", nodes)
+
+    def is_proven(bank: int, tables: Sequence[str]) -> bool:
+        node, proof = nodes[bank], consortium.root / f"proof-{bank}.json"
+        node.ok("receipt", "tips", "--proof", proof)
+        books = [f"--book={consortium.write(f'{n}.csv', it)}" for n, it in enumerate(tables)]
+        return (
+            node.run("verify", proof, "--roster", node.folder / "roster.json", *books).returncode
+            == 0
+        )
+
+    # The result gives the tags and the words away, also those of a bank that had no report.
+    for bank in 0, 1:
+        book, guess = (mix.encode(texts[bank], "tips", seed) for seed in (seeds[bank], b"guess"))
+        assert is_proven(bank, book)
+        assert not is_proven(bank, book[:2]) and not is_proven(bank, [*book[:2], *guess[2:]])
 
 
 def test_a_published_series_labels_by_its_layout_also_after_a_lost_disk(

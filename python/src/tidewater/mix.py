@@ -14,7 +14,7 @@ import os
 import secrets
 import tempfile
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -27,6 +27,7 @@ __all__ = ["decode", "encode", "read", "submit"]
 
 _PRIME = 2**61 - 1
 _WORD_BYTES = 7
+_GRAINS = 3
 _REPLACEMENT = "\N{REPLACEMENT CHARACTER}"
 _TOO_MUCH = {
     "report": "there are more reports than the program's axis `report` takes",
@@ -76,22 +77,24 @@ def read(
     return decode(tags, words)
 
 
-def encode(texts: Sequence[str], session: str, seed: bytes) -> tuple[str, str]:
-    """The two CSV tables of a book: the reports' tags, and their words.
+def encode(texts: Sequence[str], session: str, seed: bytes) -> tuple[str, str, str]:
+    """The three CSV tables of a book: the reports' tags, their words, and the salt that hides it.
 
     The seed must be random, secret, and used for this session only.
     """
-    if isinstance(texts, str) or not all(texts) or any("\0" in text for text in texts):
+    # An iterator would be empty when the call is repeated, and no report is a usual book here.
+    is_list = isinstance(texts, Collection) and not isinstance(texts, str)
+    if not is_list or not all(texts) or any("\0" in text for text in texts):
         raise InvalidError("give a list of reports, none of which is empty or holds a NUL")
     tags, words = ["report,tag\n"], ["report,word,text\n"]
     for place, text in enumerate(texts):
-        mac = hmac.digest(seed, json.dumps([session, place, text]).encode(), "sha256")
-        tags.append(f"{place},{1 + int.from_bytes(mac) % (_PRIME - 1)}\n")
+        tags.append(f"{place},{_draw(seed, session, place, text)}\n")
         content = text.encode()
         for word, start in enumerate(range(0, len(content), _WORD_BYTES)):
             number = int.from_bytes(content[start : start + _WORD_BYTES], "little")
             words.append(f"{place},{word},{number}\n")
-    return "".join(tags), "".join(words)
+    salt = (f"{grain},{_draw(seed, session, grain)}\n" for grain in range(_GRAINS))
+    return "".join(tags), "".join(words), "".join(["grain,salt\n", *salt])
 
 
 def decode(tags: Sequence[int], words: Sequence[int]) -> list[str]:
@@ -126,6 +129,12 @@ def decode(tags: Sequence[int], words: Sequence[int]) -> list[str]:
     once = [(root, -1 / slope(root)) for root, times in roots if times == 1]
     texts = (_text([int(top(root) * scale) for top in tops]) for root, scale in once)
     return sorted(filter(None, texts))
+
+
+def _draw(seed: bytes, *purpose: str | int) -> int:
+    """A number other than zero, which nobody can foresee without the seed."""
+    mac = hmac.digest(seed, json.dumps(purpose).encode(), "sha256")
+    return 1 + int.from_bytes(mac) % (_PRIME - 1)
 
 
 def _text(words: list[int]) -> str:
