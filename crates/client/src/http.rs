@@ -1,6 +1,7 @@
 //! Sends a request over HTTP, and says why it failed. Filers' clients use this too.
 
 use crate::{
+    logins::answer_in,
     proxy::{self, Proxy},
     trust::Trusting,
 };
@@ -11,6 +12,7 @@ use std::{
     time::Duration,
 };
 use tidewater_api::{Code, Problem, VERSION};
+use tidewater_base::ProxyAnswer;
 use ureq::{
     http::{Request, Response, StatusCode, Uri, header::CONTENT_TYPE},
     tls::{RootCerts, TlsConfig},
@@ -51,7 +53,7 @@ pub enum ClientError {
         /// The listener.
         url: String,
         /// The proxy's answer, and what to do about that.
-        advice: &'static str,
+        advice: String,
     },
     /// The node refused.
     #[error(transparent)]
@@ -144,14 +146,20 @@ fn no_answer(url: String, proxy: Option<String>, cause: ureq::Error) -> ClientEr
         (ureq::Error::Io(cause), _) if cause.kind() == std::io::ErrorKind::InvalidData => {
             ClientError::Untrusted { url, cause: cause.to_string() }
         }
-        // The library gives the proxy's status only as text.
-        (ureq::Error::ConnectProxyFailed(said), Some(proxy)) if said.ends_with("407") => {
-            let advice = "it answered 407, so it wants another user or password; give them as in \
-                          http://user:password@proxy.example:3128";
+        (ref cause, Some(proxy))
+            if let Some((ProxyAnswer::WantsLogin, status)) = answer_in(cause) =>
+        {
+            let advice = format!(
+                "it answered {status}, so it wants another user or password; give them as in \
+                 http://user:password@proxy.example:3128"
+            );
             ClientError::ProxyRefused { proxy, url, advice }
         }
-        (ureq::Error::ConnectProxyFailed(said), Some(proxy)) if said.ends_with("403") => {
-            let advice = "it answered 403; have it allow CONNECT to that host and port";
+        (ref cause, Some(proxy))
+            if let Some((ProxyAnswer::Forbidden, status)) = answer_in(cause) =>
+        {
+            let advice =
+                format!("it answered {status}; have it allow CONNECT to that host and port");
             ClientError::ProxyRefused { proxy, url, advice }
         }
         (cause, Some(proxy)) => {

@@ -4,13 +4,17 @@ pub mod ciphers;
 mod control;
 mod endpoints;
 mod http;
+mod line;
+mod logins;
 mod proxy;
 mod released;
 pub mod socket;
+mod transport;
 mod trust;
 
 pub use http::ClientError;
 pub use http::{Expected, exchange, is_loopback, parse, remote_agent};
+pub use line::{Line, NamedBy, address_of};
 pub use proxy::Proxy;
 
 use crate::socket::Dialler;

@@ -2,8 +2,9 @@
 //!
 //! The proxy only joins the connection, with `CONNECT`. TLS runs inside, from end to end.
 
+use crate::logins::Logins;
 use ipnet::IpNet;
-use std::net::IpAddr;
+use std::{net::IpAddr, sync::Arc};
 use ureq::{ProxyProtocol, http::Uri};
 
 /// A proxy, and the listeners that are reached without it. The default is no proxy.
@@ -12,13 +13,15 @@ pub struct Proxy {
     server: Option<ureq::Proxy>,
     /// The entries of `NO_PROXY`, if the environment named the proxy.
     exceptions: Option<Vec<String>>,
+    /// What it has answered, for all listeners together.
+    pub(crate) logins: Arc<Logins>,
 }
 
 impl Proxy {
     /// The proxy at this URL, for every listener. `none` stands for no proxy.
     pub fn at(url: &str) -> Result<Self, String> {
         let server = (url != "none").then(|| parse(url, "--proxy")).transpose()?;
-        Ok(Self { server, exceptions: None })
+        Ok(Self { server, ..Self::default() })
     }
 
     /// The proxy that `HTTPS_PROXY` names, for the `https` listeners that `NO_PROXY` does not list.
@@ -31,7 +34,8 @@ impl Proxy {
         let server = named.map(|(name, url)| parse(&url, name)).transpose()?;
         let (_, list) = first_set(["no_proxy", "NO_PROXY"]).unwrap_or_default();
         let entries = list.split([',', ' ']).filter(|entry| !entry.is_empty());
-        Ok(Self { server, exceptions: Some(entries.map(str::to_ascii_lowercase).collect()) })
+        let exceptions = Some(entries.map(str::to_ascii_lowercase).collect());
+        Ok(Self { server, exceptions, ..Self::default() })
     }
 
     /// The proxy to use for this listener, if any.

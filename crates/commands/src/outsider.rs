@@ -84,7 +84,8 @@ impl Via {
             true => outsider.listeners()?,
             false => Default::default(),
         };
-        let listeners = listeners.with_given(&self.via).all();
+        let known = listeners.with_given(&self.via);
+        let listeners = known.all();
         if listeners.is_empty() {
             let cause = "this folder knows no listener yet; name some members' with --via, which it \
                          then remembers";
@@ -97,7 +98,7 @@ impl Via {
         let proxy = proxy.map_err(|cause| Kind::Invalid.because(cause))?;
         let ca = context.authorities()?;
         let carrier = |KnownListener { url, is_spare }| {
-            Ok(Carrier::through(&url, ca.as_deref(), &proxy)?.spare(is_spare))
+            Ok(Carrier::through(&url, ca.as_deref(), &proxy, known.named_by(&url))?.spare(is_spare))
         };
         listeners.into_iter().map(carrier).collect()
     }

@@ -15,11 +15,13 @@ use tidewater_api::{
     filing::{Asked, Offer, Pass, STALL, Standing, State},
 };
 use tidewater_base::{Digest, PublicKey, Secrets};
-use tidewater_client::{ClientError, Expected, Proxy, exchange, parse, remote_agent};
+use tidewater_client::{
+    ClientError, Expected, Line, NamedBy, Proxy, address_of, exchange, parse, remote_agent,
+};
 use ureq::{
     SendBody,
-    http::{Method, Request, Uri, request::Builder},
-    unversioned::transport::{ConnectProxyConnector, Connector, TcpConnector},
+    http::{Method, Request, request::Builder},
+    unversioned::transport::Connector,
 };
 
 /// How long an answer may be, and how long it may take.
@@ -66,12 +68,12 @@ struct Invitations {
 impl Carrier {
     /// The listener at `url`, whose certificate one in `ca` vouches for, or else one of the system's.
     pub fn new(url: &str, ca: Option<&[u8]>) -> Result<Self> {
-        Self::through(url, ca, &Proxy::default())
+        Self::through(url, ca, &Proxy::default(), NamedBy::User)
     }
 
     /// The same, through a proxy.
-    pub fn through(url: &str, ca: Option<&[u8]>, proxy: &Proxy) -> Result<Self> {
-        let line = ().chain(ConnectProxyConnector::default()).chain(TcpConnector::default());
+    pub fn through(url: &str, ca: Option<&[u8]>, proxy: &Proxy, named_by: NamedBy) -> Result<Self> {
+        let line = Line::new(url, proxy, named_by);
         Ok(Self::with_agent(url, remote_agent(url, ca, proxy, line)?))
     }
 
@@ -81,10 +83,7 @@ impl Carrier {
     }
 
     fn with_agent(url: &str, agent: ureq::Agent) -> Self {
-        let parsed = url.parse::<Uri>().unwrap_or_default();
-        let usual_port = if parsed.scheme_str() == Some("http") { 80 } else { 443 };
-        let host = parsed.host().unwrap_or_default();
-        let address = format!("{host}:{}", parsed.port_u16().unwrap_or(usual_port));
+        let address = address_of(&url.parse().unwrap_or_default());
         Self {
             agent,
             url: url.trim_end_matches('/').into(),

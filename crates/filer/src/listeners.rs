@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, path::PathBuf};
 use tidewater_api::{FORMAT, filing::Bulletin};
 use tidewater_base::Roster;
+use tidewater_client::NamedBy;
 use tidewater_folder::{
     Error,
     files::{Versioned, exists, read_json, write_json},
@@ -54,6 +55,15 @@ impl Listeners {
         let listed = |is_spare| move |url: &String| KnownListener { url: url.clone(), is_spare };
         let others = others.map(listed(!announced.is_empty()));
         announced.iter().copied().map(listed(false)).chain(others).collect()
+    }
+
+    /// Who has named the listener at this URL.
+    pub fn named_by(&self, url: &String) -> NamedBy {
+        if self.given.contains(url) {
+            NamedBy::User
+        } else {
+            NamedBy::Member(self.given[..].into())
+        }
     }
 
     /// Takes up each member's newest word, and forgets the banks that have left the roster.

@@ -4,6 +4,9 @@
 //! apart. So a transfer that will take long gets a *rival*: the same one, with the next listener. The
 //! rival goes on while it is much faster than the leader was alone, and leads once it is ahead.
 //! A rival that only slowed the leader has shown that the link is full, so no other follows for a minute.
+//!
+//! A proxy nearby takes a megabyte at once, and then takes more only in lumps. What a rival has left in such buffers
+//! still goes over the link. So the leader first moves many times as much, and its pace is then read over more beats.
 
 use super::{
     Carrier,
@@ -34,6 +37,10 @@ const REST: usize = 60;
 const TO_BEGIN: usize = 4;
 /// After this many beats without a byte, the listener too has given up.
 const STALLED: usize = STALL.div_duration_f32(BEAT) as usize + 1;
+/// The leader moves this many times what a rival has left in buffers, or runs for [`REST`], before the next.
+const THRIFT: u64 = 8;
+/// Buffers that drain over a thin link take another lump within this many beats.
+const LUMP: usize = STALLED / 2;
 /// How often in a beat the caller is told of progress.
 const GLANCES: u32 = 10;
 
@@ -54,6 +61,8 @@ pub(super) struct Race<'a, T> {
     beaten: BTreeSet<usize>,
     /// The leader's best pace since the first of those.
     best: u64,
+    /// What the leader must have moved before the next rival, once one has filled buffers.
+    rests_until: Option<u64>,
 }
 
 /// Dropping it breaks its transfer off.
@@ -110,6 +119,7 @@ impl<'a, T: Send + 'static> Race<'a, T> {
             is_link_full: false,
             beaten: BTreeSet::new(),
             best: 0,
+            rests_until: None,
         }
     }
 
@@ -146,7 +156,8 @@ impl<'a, T: Send + 'static> Race<'a, T> {
             return Err(self.failure("the transfer stalled"));
         } else {
             self.alone += 1;
-            let usual = self.leader.pace(ALONE - 1);
+            let beats = self.rests_until.map_or(ALONE - 1, |_| LUMP);
+            let usual = self.leader.pace(beats.min(self.leader.marks.len() - 2).max(1));
             if let Some(at) = self.next_rival(usual) {
                 self.rival = Some((Runner::start(at, (self.transfer)(&self.via[at])), usual));
                 (self.last_tried, self.alone, self.is_link_full) = (at, 0, false);
@@ -168,12 +179,18 @@ impl<'a, T: Send + 'static> Race<'a, T> {
         if is_faster {
             std::mem::swap(&mut self.leader, &mut rival);
         }
+        let buffered = rival.mark(0).saturating_sub(usual * rival.marks.len() as u64);
+        if buffered > 0 {
+            self.rests_until = Some(self.leader.mark(0) + THRIFT * buffered);
+        }
         self.beaten.insert(rival.at);
         None
     }
 
     fn next_rival(&mut self, usual: u64) -> Option<usize> {
-        if self.alone < ALONE {
+        let is_resting = self.rests_until.is_some_and(|until| self.leader.mark(0) < until);
+        let has_hung = self.leader.marks.len() > LUMP && self.leader.pace(LUMP) == 0;
+        if self.alone < if is_resting && !has_hung { REST } else { ALONE } {
             return None;
         }
         // A liar could hurry until it has beaten the others, and dawdle then.
@@ -306,6 +323,33 @@ mod tests {
         for (alone, at_most) in [(8, 8), (17, 17), (50, 51), (92, 94), (600, 610)] {
             let (winner, beats) = play(alone * THIN, THIN, &[u64::MAX; 34]);
             assert!(winner == 0 && beats <= at_most, "{beats} in place of {alone}");
+        }
+    }
+
+    /// A proxy takes a megabyte of each upload at once, and more whenever a third of that has gone over the link.
+    #[test]
+    fn behind_a_proxy_rivals_add_less_than_half_to_a_thin_links_time() {
+        const BUFFER: u64 = 1_000_000;
+        for (len, link) in [(5_500_000, 125_000), (4_200_000, 50_000), (60_000_000, 125_000)] {
+            let via = vec![listener(Conduct::StopsReading); 34];
+            let transfer = |_: &Carrier| -> Transfer<()> { Box::new(|_| Ok(())) };
+            let mut race = Race::new(&via, 0, len, &transfer);
+            // What the proxy holds for each listener.
+            let mut held = [0; 34];
+            let beats = (1..).find(|_| {
+                for runner in race.rival.iter().map(|it| &it.0).chain([&race.leader]) {
+                    if held[runner.at] <= BUFFER * 2 / 3 {
+                        let lump = (BUFFER - held[runner.at]).min(len - runner.moved.load(Relaxed));
+                        runner.moved.fetch_add(lump, Relaxed);
+                        held[runner.at] += lump;
+                    }
+                }
+                let share = link / held.iter().filter(|bytes| **bytes > 0).count() as u64;
+                held = held.map(|bytes: u64| bytes.saturating_sub(share));
+                race.take_stock().unwrap();
+                race.leader.mark(0) == len && held[race.leader.at] == 0
+            });
+            assert!(2 * beats.unwrap() * link <= 3 * len, "{beats:?} in place of {}", len / link);
         }
     }
 

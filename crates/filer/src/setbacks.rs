@@ -50,6 +50,7 @@ impl FilingError {
     /// be behind, so it matters less than what another has.
     fn gravity(&self) -> u8 {
         match self {
+            Self::Carrier(ClientError::ProxyRefused { .. }) => 1,
             Self::Carrier(_) if !self.is_refusal() => 0,
             Self::Unknown(_) => 0,
             Self::Foreign(_) => 1,
@@ -142,7 +143,6 @@ impl Setbacks {
             self.last.retain(is_firm);
             return Some(self.take_gravest());
         }
-        // Trying a wrong password again and again could lock the firm's account at its proxy.
         let is_barred = |(_, cause): &(usize, _)| {
             matches!(cause, Some(FilingError::Carrier(ClientError::ProxyRefused { .. })))
         };
