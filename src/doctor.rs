@@ -324,9 +324,7 @@ impl Findings {
     }
 
     fn links(&mut self, status: &Status) {
-        for peer in status.peers.iter().filter(|peer| !peer.up) {
-            self.add(Severity::Problem, &peer.name, network::describe_outage(peer));
-        }
+        self.outages(status);
         for peer in &status.peers {
             if let Some(release) = peer.release.as_ref().filter(|own| **own != status.release) {
                 self.add(

@@ -4,26 +4,49 @@ use super::{Findings, Severity};
 use tidewater_net::NO_ADDRESS;
 use tidewater_node::{
     Config,
-    api::{Peer, Status},
+    api::{Gateway, Peer, Status},
 };
 
 impl Findings {
-    pub(super) fn network(&mut self, config: &Config, status: &Status) {
-        match &status.gateway_error {
-            Some(cause) => {
-                self.add(Severity::Problem, "gateway", format!("cannot be used: {cause}"))
-            }
-            None if config.gateways.is_empty() => {}
-            None => {
-                self.add(Severity::Ok, "gateway", "carries this node's UDP");
-                let causes = &status.gateway_filers_errors;
-                let has_another = causes.len() < config.gateways.len();
-                let severity = if has_another { Severity::Warning } else { Severity::Problem };
-                for cause in causes {
-                    self.add(severity, "filers", format!("cannot come through a gateway: {cause}"));
-                }
-            }
+    fn gateways(&mut self, status: &Status) {
+        if let Some(cause) = &status.gateway_error {
+            return self.add(Severity::Problem, "gateway", format!("cannot be used: {cause}"));
         }
+        let is_any_in_use = status.gateways.iter().any(|gateway| gateway.in_use);
+        for Gateway { address, error, in_use } in &status.gateways {
+            let (severity, message) = match error {
+                Some(cause) => (Severity::Warning, format!("{address} cannot be used: {cause}")),
+                None if *in_use => (Severity::Ok, format!("{address} carries this node's UDP")),
+                None if is_any_in_use => {
+                    (Severity::Ok, format!("{address} is connected, and carries no link now"))
+                }
+                None => (
+                    Severity::Warning,
+                    format!(
+                        "{address} is connected, but has brought no UDP from any bank in ten seconds; unless \
+                         no other bank sends any, check its outer port and its firewall"
+                    ),
+                ),
+            };
+            self.add(severity, "gateway", message);
+        }
+        let causes = &status.gateway_filers_errors;
+        let has_another = causes.len() < status.gateways.len();
+        let severity = if has_another { Severity::Warning } else { Severity::Problem };
+        for cause in causes {
+            self.add(severity, "filers", format!("cannot come through a gateway: {cause}"));
+        }
+    }
+
+    /// Names the members that have no link, unless the node's own gateway is the cause.
+    pub(super) fn outages(&mut self, status: &Status) {
+        for peer in status.peers.iter().filter(|peer| !peer.up && status.gateway_error.is_none()) {
+            self.add(Severity::Problem, &peer.name, describe_outage(peer));
+        }
+    }
+
+    pub(super) fn network(&mut self, config: &Config, status: &Status) {
+        self.gateways(status);
         let on = |path: &str| {
             let peers = status.peers.iter().filter(|peer| peer.path.as_deref() == Some(path));
             Vec::from_iter(peers.map(|peer| peer.name.as_str()))
@@ -93,7 +116,7 @@ fn describe_tunnel(peer: &Peer, has_udp: bool) -> Option<String> {
 }
 
 /// Says why there is no link, on each path that was tried.
-pub(super) fn describe_outage(peer: &Peer) -> String {
+fn describe_outage(peer: &Peer) -> String {
     let cause = peer.last_error.as_deref().unwrap_or("it has not answered yet");
     let door = peer.door_error.as_ref().filter(|door| *door != cause);
     let door = door.map(|door| format!(". No tunnel opens either: {door}")).unwrap_or_default();

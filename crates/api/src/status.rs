@@ -86,6 +86,9 @@ pub struct Status {
     /// Why the node can use none of its gateways.
     #[serde(default)]
     pub gateway_error: Option<String>,
+    /// The node's gateways, in the order of its settings.
+    #[serde(default)]
+    pub gateways: Vec<Gateway>,
     /// One cause for each gateway that should bring filers to the node's listener, and does not.
     #[serde(default)]
     pub gateway_filers_errors: Vec<String>,
@@ -156,6 +159,17 @@ impl Status {
     pub fn has_left(&self) -> bool {
         self.handover.as_ref().is_some_and(|next| next.stage == super::HandoverStage::Left)
     }
+}
+
+/// One of a node's gateways.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Gateway {
+    /// Its inside `host:port`.
+    pub address: String,
+    /// Why the node cannot reach it.
+    pub error: Option<String>,
+    /// Whether it has brought the node any UDP in the last ten seconds.
+    pub in_use: bool,
 }
 
 /// The certificate that the API's port serves.

@@ -64,8 +64,10 @@ pub struct Access {
     pub door: Option<SocketAddr>,
     /// The proxy for every tunnel that the node dials.
     pub proxy: Option<Proxy>,
-    /// The inside `host:port` of the bank's gateway, and of any spares. With one, the node opens no UDP port.
+    /// The inside `host:port` of each of the bank's gateways. With one, the node opens no UDP port.
     pub gateways: Vec<String>,
+    /// The members' addresses that the bank's own settings give, whose names may lead into a private network.
+    pub trusted: Vec<String>,
     /// What takes the outsiders' connections that come through those.
     pub visitors: Option<Visitors>,
 }
@@ -103,14 +105,33 @@ impl fmt::Debug for Proxy {
 /// What a port has found out about its ways over TCP.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct AccessStatus {
-    /// Why no gateway can be used.
-    pub gateway_error: Option<String>,
+    /// The node's gateways, in their order.
+    pub gateways: Vec<GatewayStatus>,
     /// One cause for each gateway that should bring filers to the node, and does not.
     pub visit_errors: Vec<String>,
     /// How many members' doors answer, while this node depends on them to be called.
     pub doors: Option<usize>,
     /// The congestion control that the last tunnel got which this node dialled.
     pub congestion_control: Option<String>,
+}
+
+impl AccessStatus {
+    /// Why no gateway can be used, if the node has gateways and that is so.
+    pub fn gateway_error(&self) -> Option<String> {
+        let errors = Option::<Vec<_>>::from_iter(self.gateways.iter().map(|one| one.error.clone()));
+        errors.filter(|errors| !errors.is_empty()).map(|errors| errors.join("; "))
+    }
+}
+
+/// What a port has found out about one of its gateways.
+#[derive(Clone, Debug, PartialEq)]
+pub struct GatewayStatus {
+    /// Its inside `host:port`.
+    pub address: String,
+    /// Why it cannot be reached.
+    pub error: Option<String>,
+    /// Whether it has brought a datagram in the last ten seconds.
+    pub is_in_use: bool,
 }
 
 /// The address on the card of a member that only dials out.
@@ -161,6 +182,8 @@ pub struct StandIn {
 
 /// What a port tells those who ask.
 pub struct NoticeBoard {
+    /// The address on the node's own card.
+    pub address: String,
     /// This node's key, for its own questions too.
     pub link_key: SigningKey,
     /// The link keys that may ask.
@@ -281,7 +304,7 @@ pub struct PeerStatus {
 /// Why there is no link to a party.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LinkError {
-    /// The party's address is malformed or its host name is unknown.
+    /// The party's address is malformed, or its host name is unknown or leads where the node does not dial.
     #[error("its address does not resolve: {0}")]
     Unresolved(String),
     /// Nothing answers.

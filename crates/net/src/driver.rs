@@ -44,7 +44,7 @@ const FULL_FRAME: usize = 1200;
 /// How long farewells may wait in the imitated network.
 const LINGER: Duration = Duration::from_secs(1);
 
-/// The node stays parked at doors for this long after a link last needed a tunnel.
+/// The node stays parked at doors for this long after a link last called for that.
 const PARKING: Duration = Duration::from_secs(60);
 
 /// Where a driver reads the time.
@@ -81,7 +81,7 @@ pub(crate) struct Driver {
     opened: Instant,
     /// The key of the posted notices, and those that may ask for them.
     posted: Option<(SigningKey, BTreeSet<PublicKey>)>,
-    /// When a link last needed a tunnel, if one lately did.
+    /// When a link last called for parking at others' doors, if one lately did.
     needed_tunnels: Option<Instant>,
 }
 
@@ -143,16 +143,11 @@ impl Driver {
                 self.dispatch(clock, now, route, datagrams);
             }
             let deliveries = self.board.wire.socket.tunnels.take();
-            for run in deliveries.chunk_by(|one, next| one.remote == next.remote) {
+            for run in deliveries.chunk_by(|one, next| one.route == next.route) {
                 let datagrams = run.iter().flat_map(|delivery| {
                     delivery.bytes.chunks(delivery.segment).map(|datagram| (delivery.at, datagram))
                 });
-                self.dispatch(
-                    clock,
-                    clock.now(),
-                    Route { remote: run[0].remote, local: None },
-                    datagrams,
-                );
+                self.dispatch(clock, clock.now(), run[0].route, datagrams);
             }
         }
         let now = clock.now();
@@ -263,7 +258,8 @@ impl Driver {
         let buffer = &mut self.board.reply;
         let mesh = self.meshes.values().find(|mesh| mesh.is_called(&call));
         if mesh.is_none() && !self.notices.is_called(&call) {
-            self.notices.note_refused(call.remote_address());
+            self.notices
+                .note_refused(Route { remote: call.remote_address(), local: call.local_ip() });
             return Some(endpoint.refuse(call, buffer));
         }
         match self.callers.answer(call.remote_address().ip(), call.remote_address_validated()) {

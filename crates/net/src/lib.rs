@@ -59,6 +59,7 @@ mod links;
 mod lockstep;
 mod mesh;
 mod meter;
+mod names;
 mod network;
 mod notices;
 mod outgoing;
@@ -78,9 +79,9 @@ mod twin;
 mod udp;
 
 pub use api::{
-    Access, AccessStatus, Config, Event, Lane, LinkError, MAX_MESSAGE, Member, Membership,
-    NO_ADDRESS, NoticeBoard, Path, PeerStatus, Proxy, ProxyCredentials, SocketBuffers, StandIn,
-    StartError, Visit, Visitors,
+    Access, AccessStatus, Config, Event, GatewayStatus, Lane, LinkError, MAX_MESSAGE, Member,
+    Membership, NO_ADDRESS, NoticeBoard, Path, PeerStatus, Proxy, ProxyCredentials, SocketBuffers,
+    StandIn, StartError, Visit, Visitors,
 };
 pub use ed25519_dalek::SigningKey;
 #[cfg(feature = "impairment")]

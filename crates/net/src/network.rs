@@ -18,7 +18,7 @@ use bytes::Bytes;
 use mio::{Poll, Token, Waker};
 use rand::seq::IteratorRandom;
 use std::{
-    net::{SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -133,6 +133,9 @@ impl Port {
         if membership.addresses.len() != n {
             return Err(StartError::Config("the network needs one address for each member"));
         }
+        let names = self.0.tunnels.names();
+        names.note_own(&membership.addresses[membership.me]);
+        names.note_members(membership.roster.committee().t(), &membership.addresses);
         let id = MeshId(self.0.joinings.fetch_add(1, Ordering::Relaxed));
         let gauges = self.0.shared.gauges(n);
         let (serving, served) = watch::channel(());
@@ -144,6 +147,7 @@ impl Port {
 
     /// Gives these notices from now on, to members of any release.
     pub fn post(&self, board: NoticeBoard) {
+        self.0.tunnels.names().note_own(&board.address);
         self.0.shared.queue.lock().board = Some(board);
         self.0.shared.wake();
     }
@@ -167,9 +171,10 @@ impl Port {
             SocketAddr::V4(v4) if ipv6 => Some((v4.ip().to_ipv6_mapped(), v4.port()).into()),
             address => Some(address).filter(|it| it.is_ipv6() == ipv6),
         };
+        let names = self.0.tunnels.names().clone();
         // The system's resolver blocks, at times for many seconds.
         drop(thread::Builder::new().name("resolver".into()).spawn(move || {
-            let found = address.to_socket_addrs().into_iter().flatten().filter_map(usable);
+            let found = names.resolve(&address).into_iter().flatten().filter_map(usable);
             if let Some(address) = found.choose(&mut rand::rng()) {
                 shared.ask(Question { address, roster, reply });
             }

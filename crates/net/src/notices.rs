@@ -9,6 +9,7 @@ use crate::{
     api::{NoticeBoard, Question, Reply},
     switchboard::Switchboard,
     tls::{Credentials, peer_key},
+    udp::Route,
 };
 use bytes::Bytes;
 use quinn_proto::{
@@ -18,7 +19,7 @@ use quinn_proto::{
 use rand::seq::IteratorRandom;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::{IpAddr, SocketAddr},
+    net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -45,6 +46,8 @@ struct Posted {
 
 struct Exchange {
     connection: Connection,
+    /// The local address that it sends from.
+    local: Option<IpAddr>,
     ends: Instant,
     stream: Option<StreamId>,
     heard: Vec<u8>,
@@ -61,7 +64,7 @@ pub(crate) struct Notices {
     posted: Option<Posted>,
     exchanges: BTreeMap<usize, Exchange>,
     /// The addresses that have called for an unknown roster since one of them was last asked.
-    refused: BTreeSet<SocketAddr>,
+    refused: BTreeSet<Route>,
 }
 
 fn transport() -> Arc<TransportConfig> {
@@ -75,7 +78,7 @@ fn transport() -> Arc<TransportConfig> {
 }
 
 impl Notices {
-    pub fn post(&mut self, NoticeBoard { link_key, readers, notice }: NoticeBoard) {
+    pub fn post(&mut self, NoticeBoard { link_key, readers, notice, .. }: NoticeBoard) {
         let own = Credentials::new(&link_key, PROTOCOL.into());
         let mut server = ServerConfig::with_crypto(own.server(readers));
         server.transport_config(transport()).migration(false);
@@ -84,27 +87,33 @@ impl Notices {
     }
 
     /// Such a caller may be a member that has gone on, and that this node can reach only on the flow of that call.
-    pub fn note_refused(&mut self, caller: SocketAddr) {
+    pub fn note_refused(&mut self, caller: Route) {
         if self.refused.len() < MAX_REFUSED {
             self.refused.insert(caller);
         }
     }
 
     /// Up to half of the questions go to refused callers instead. So strangers draw no more packets than were due anyway.
-    pub fn ask(&mut self, now: Instant, mut question: Question, board: &mut Switchboard) {
+    pub fn ask(&mut self, now: Instant, question: Question, board: &mut Switchboard) {
         let Some(posted) = &self.posted else { return };
-        board.wire.socket.tunnels.list(question.address, true);
+        let tunnels = &board.wire.socket.tunnels;
+        let local = tunnels.ways_out().into_iter().choose(&mut rand::rng()).flatten();
+        let mut route = Route { remote: question.address, local };
+        tunnels.list(route, true);
         if rand::random() {
             let caller = std::mem::take(&mut self.refused).into_iter().choose(&mut rand::rng());
-            question.address = caller.unwrap_or(question.address);
+            route = caller.unwrap_or(route);
         }
         let first_id = [*MARK, rand::random()].concat();
         let mut config = ClientConfig::new(posted.own.client(None));
         config.transport_config(transport());
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&first_id)));
-        if let Ok((id, call)) = board.endpoint.connect(now, config, question.address, "tidewater") {
+        if let Ok((id, call)) = board.endpoint.connect(now, config, route.remote, "tidewater") {
             let (unsent, reply) = (Some(question.roster.0.to_vec().into()), Some(question.reply));
-            self.exchanges.insert(id.0, Exchange { unsent, reply, ..Exchange::new(call, now) });
+            self.exchanges.insert(
+                id.0,
+                Exchange { unsent, reply, local: route.local, ..Exchange::new(call, now) },
+            );
         }
     }
 
@@ -156,7 +165,16 @@ impl Notices {
 impl Exchange {
     fn new(connection: Connection, now: Instant) -> Self {
         let (stream, heard, unsent, reply, is_proven) = Default::default();
-        Self { connection, ends: now + PATIENCE, stream, heard, unsent, reply, is_proven }
+        Self {
+            local: connection.local_ip(),
+            connection,
+            ends: now + PATIENCE,
+            stream,
+            heard,
+            unsent,
+            reply,
+            is_proven,
+        }
     }
 
     /// Returns nothing once the exchange is over.
@@ -239,7 +257,8 @@ impl Exchange {
         }
         packet.clear();
         while let Some(transmit) = self.connection.poll_transmit(now, 1, packet) {
-            wire.socket.push((&transmit).into(), &[], &packet[..transmit.size]);
+            let route = Route { remote: transmit.destination, local: self.local };
+            wire.socket.push(route, &[], &packet[..transmit.size]);
             packet.clear();
         }
     }

@@ -141,7 +141,7 @@ impl Socket {
         } else if let Some(sender) = &self.sender {
             sender.send_batch(self.now, &mut self.batching, route, &bytes, segment);
         } else {
-            self.tunnels.send_by_gateway(route.remote, &bytes, segment, [made, due]);
+            self.tunnels.send_by_gateway(route, &bytes, segment, [made, due]);
         }
         self.recycle(bytes);
     }

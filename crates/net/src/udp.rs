@@ -42,8 +42,8 @@ pub(crate) fn headers(ip: IpAddr) -> usize {
     if ip.is_ipv4() { 28 } else { 48 }
 }
 
-/// Where a packet goes, and from which of this host's addresses.
-#[derive(Clone, Copy, PartialEq)]
+/// Where a packet goes, and from which of this host's addresses. A made-up one stands for a gateway.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Route {
     pub remote: SocketAddr,
     pub local: Option<IpAddr>,

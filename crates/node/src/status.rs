@@ -1,7 +1,9 @@
 //! The status that operators see, put together from the engine, the log and the network.
 
 use crate::{
-    api::{Lack, Liar, Peer, Phase, Problem, Readiness, Session, Stall, Status, cutoff_unix_s},
+    api::{
+        Gateway, Lack, Liar, Peer, Phase, Problem, Readiness, Session, Stall, Status, cutoff_unix_s,
+    },
     handover,
     hub::{Hub, NodeView, unix_ms},
     service::{LogView, Service, names},
@@ -76,7 +78,12 @@ pub(crate) fn status(hub: &Hub, view: &NodeView) -> Result<Status, Problem> {
         filers_certificate: view.filers_certificate.clone(),
         bytes_sent: service.network.bytes_sent(),
         uplink_mbit_s: service.network.uplink_mbit_s(),
-        gateway_error: access.gateway_error,
+        gateway_error: access.gateway_error(),
+        gateways: Vec::from_iter(access.gateways.into_iter().map(|gateway| Gateway {
+            address: gateway.address,
+            error: gateway.error,
+            in_use: gateway.is_in_use,
+        })),
         gateway_filers_errors: access.visit_errors,
         doors_answering: access.doors,
         tcp_congestion_control: access.congestion_control,

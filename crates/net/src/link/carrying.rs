@@ -29,7 +29,7 @@ impl Link {
         if let Some(pipe) = tunnels.pipe_at(remote) {
             self.way = Way::Tunnel(pipe, Box::default());
             self.framing.size = FrameSize::fixed(now, MAX_FRAME);
-        } else if let Some(leg) = self.party.and_then(|_| tunnels.list(remote, is_dialled)) {
+        } else if let Some(leg) = self.party.and_then(|_| tunnels.list(self.route(), is_dialled)) {
             self.way = Way::Gateway(leg);
         }
     }
@@ -71,7 +71,13 @@ impl Link {
         let has_data = self.has_data();
         let Way::Tunnel(pipe, throughput) = &mut self.way else { return None };
         let is_backlogged = has_data && !pipe.is_idle();
-        throughput.backlogged.note(now, is_backlogged, self.arrears.acked);
+        // An outage says nothing of what a tunnel can carry.
+        throughput.backlogged.note(
+            now,
+            is_backlogged && pipe.opened().is_some(),
+            self.arrears.acked,
+        );
+        throughput.peak.note(now, self.arrears.acked);
         let troubled = &mut throughput.troubled;
         troubled.note(now, is_backlogged || is_overdue || is_lossy, self.arrears.acked);
         troubled.waiting_since.zip(troubled.rate())

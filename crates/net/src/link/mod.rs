@@ -41,6 +41,7 @@ use feedback::Feedback;
 use flow::{Flow, STALL};
 use framing::Framing;
 use quinn_proto::{Connection, Event, StreamEvent};
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 use tidewater_base::{Party, PartySet, codec};
 use way::{Trial, Way};
@@ -58,6 +59,8 @@ pub(crate) struct Rank {
 
 pub(crate) struct Link {
     pub connection: Connection,
+    /// The local address that it sends from, which QUIC knows only of a call that it has answered.
+    pub local: Option<IpAddr>,
     pub mesh: MeshId,
     /// Whom we dialled, or else who the handshake proved to be calling.
     pub party: Option<Party>,
@@ -91,6 +94,7 @@ impl Link {
         let headers = headers(&connection);
         Self {
             arrears: Arrears::new(&connection, now),
+            local: connection.local_ip(),
             connection,
             mesh: settings.mesh,
             party,
@@ -164,7 +168,7 @@ impl Link {
     }
 
     pub fn route(&self) -> Route {
-        Route { remote: self.connection.remote_address(), local: self.connection.local_ip() }
+        Route { remote: self.connection.remote_address(), local: self.local }
     }
 
     /// The least round trip so far.

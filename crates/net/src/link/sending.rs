@@ -119,9 +119,9 @@ impl Link {
         let answered = self.connection.side().is_client() && self.heard > self.began;
         let copies = if answered || !self.connection.is_handshaking() { SETUP_COPIES } else { 1 };
         let mut packet = Vec::new();
-        while let Some(transmit) = self.connection.poll_transmit(now, 1, &mut packet) {
+        while self.connection.poll_transmit(now, 1, &mut packet).is_some() {
             if packet.len() <= self.framing.small_packet.into() {
-                (0..copies).for_each(|_| wire.socket.push((&transmit).into(), &[], &packet));
+                (0..copies).for_each(|_| wire.socket.push(self.route(), &[], &packet));
             }
             packet.clear();
         }

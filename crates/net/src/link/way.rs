@@ -27,6 +27,30 @@ pub(crate) struct Throughput {
     pub(super) backlogged: Progress,
     /// While data is held back, overdue or being lost. A relay that swallows data shows only here.
     pub(super) troubled: Progress,
+    /// At any time. A tunnel that keeps up with its link shows only here.
+    pub(super) peak: Peak,
+}
+
+/// The highest rate of delivery that has lately been seen.
+#[derive(Default)]
+pub(super) struct Peak {
+    /// The start of the span that is being measured, and the bytes that were acknowledged by then.
+    span: Option<(Instant, u64)>,
+    /// Bytes a second, and when that was measured.
+    rate: Option<(f64, Instant)>,
+}
+
+impl Peak {
+    pub(super) fn note(&mut self, now: Instant, acked: u64) {
+        let (start, before) = *self.span.get_or_insert((now, acked));
+        if now - start >= SHORTEST_SPAN {
+            let rate = (acked - before) as f64 / (now - start).as_secs_f64();
+            if self.rate.is_none_or(|(best, at)| rate >= best || now - at > RATE_MEMORY) {
+                self.rate = Some((rate, now));
+            }
+            self.span = Some((now, acked));
+        }
+    }
 }
 
 /// The rate of delivery while data waits.
@@ -73,6 +97,12 @@ impl Way {
     pub fn tunnel_rate(&self) -> Option<f64> {
         let Self::Tunnel(_, throughput) = self else { return None };
         throughput.backlogged.rate()
+    }
+
+    /// The most bytes a second that a tunnel has lately carried.
+    pub fn peak_rate(&self) -> Option<f64> {
+        let Self::Tunnel(_, throughput) = self else { return None };
+        throughput.peak.rate.map(|(rate, _)| rate)
     }
 }
 

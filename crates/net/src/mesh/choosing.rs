@@ -94,7 +94,7 @@ impl Mesh {
         if let Some(errand) = self.peers[party].errand {
             self.end(now, errand, twin::warning(), board);
         }
-        let kept = self.link(party, board).map(|(_, link)| link.connection.remote_address());
+        let kept = self.link(party, board).map(|(_, link)| link.route());
         self.peers[party].errand =
             kept.and_then(|at| self.call(now, party, at, Default::default(), board).ok());
     }

@@ -3,12 +3,12 @@
 use super::Mesh;
 use crate::{
     LinkError, NO_ADDRESS, StandIn, link::Link, patience::Patience, shared::MeshCommand,
-    switchboard::Switchboard,
+    switchboard::Switchboard, udp::Route,
 };
 use quinn_proto::{ClientConfig, ConnectionHandle, ConnectionId, Incoming as Call, Transmit};
 use std::{
     io,
-    net::{IpAddr, SocketAddr, ToSocketAddrs},
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -65,11 +65,11 @@ impl Mesh {
         if let Ok(address) = name.parse() {
             return self.dial(now, party, Ok(vec![address]), board);
         }
-        let shared = self.shared.clone();
+        let (shared, names) = (self.shared.clone(), board.wire.socket.tunnels.names().clone());
         let id = self.id;
         // The system's resolver blocks, at times for many seconds.
         let lookup = thread::Builder::new().name("resolver".into()).spawn(move || {
-            let found = name.to_socket_addrs().map(Vec::from_iter);
+            let found = names.resolve(&name);
             shared.command(id, MeshCommand::Resolved(party, found));
         });
         peer.resolving = lookup.is_ok();
@@ -118,8 +118,11 @@ impl Mesh {
         {
             address.set_ip(ip.to_ipv6_mapped().into());
         }
-        let patience = Patience::of_dial(peer.vain_dials, found.len());
-        self.call(now, party, address, patience, board).map(drop)
+        let ways = board.wire.socket.tunnels.ways_out();
+        let earlier = (peer.vain_dials + peer.udp_trials).saturating_sub(1) as usize;
+        let route = Route { remote: address, local: ways[earlier / found.len() % ways.len()] };
+        let patience = Patience::of_dial(peer.vain_dials, found.len() * ways.len());
+        self.call(now, party, route, patience, board).map(drop)
     }
 
     /// Returns the new connection's id.
@@ -127,7 +130,7 @@ impl Mesh {
         &self,
         now: Instant,
         party: Party,
-        address: SocketAddr,
+        route: Route,
         patience: Patience,
         board: &mut Switchboard,
     ) -> Result<usize, String> {
@@ -136,9 +139,10 @@ impl Mesh {
         let mut config = ClientConfig::new(self.tls.client(party));
         config.transport_config(self.transport.clone());
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&first_id)));
-        let dialled = board.endpoint.connect(now, config, address, "tidewater");
+        let dialled = board.endpoint.connect(now, config, route.remote, "tidewater");
         let (ConnectionHandle(id), connection) = dialled.map_err(|error| error.to_string())?;
         let mut link = Link::new(connection, Some(party), self.link_settings, now).with(patience);
+        link.local = route.local;
         link.find_way(now, &board.wire);
         board.links.insert(id, link);
         Ok(id)

@@ -24,6 +24,8 @@ use tidewater_base::{Party, PublicKey};
 const STARVED_SHARE: f64 = 0.25;
 /// The same if it carries fewer bytes a second than this, whatever they do.
 const STARVED_RATE: f64 = 16_000.0;
+/// A node that has a door turns to others' doors once a member has had neither UDP nor a direct tunnel for this long.
+const OWN_DOOR_FIRST: Duration = Duration::from_secs(10);
 
 impl Mesh {
     fn own_key(&self) -> PublicKey {
@@ -52,17 +54,24 @@ impl Mesh {
         board.wire.socket.tunnels.pipe_between(self.own_key(), &keys)
     }
 
-    /// Opens, uses and gives up tunnels as the links call for. Says whether any link needs one.
+    /// Opens, uses and gives up tunnels as the links call for. Says whether the node should park at others' doors.
     pub fn tend_paths(&mut self, now: Instant, board: &mut Switchboard) -> bool {
         self.watch_ways(now, board);
-        let (wait, mut needs_tunnels) = (self.wait_for_udp(board), false);
+        let (wait, mut should_park) = (self.wait_for_udp(board), false);
         for party in (0..self.peers.len()).filter(|party| *party != self.me).collect::<Vec<_>>() {
             let needs_one = !self.retired && self.needs_tunnel(now, party, wait, board);
             let door_error = if needs_one { self.seek_tunnel(now, party, board) } else { None };
             *self.gauges[party].door_error.lock() = door_error;
-            needs_tunnels |= needs_one;
+            should_park |= needs_one && self.may_need_relay(now, party, board);
         }
-        needs_tunnels
+        should_park
+    }
+
+    /// Whether a party that needs a tunnel may not get one at either end's own door.
+    fn may_need_relay(&self, now: Instant, party: Party, board: &Switchboard) -> bool {
+        !board.wire.socket.tunnels.has_door()
+            || self.peers[party].without_udp.is_some_and(|since| now - since >= OWN_DOOR_FIRST)
+                && !self.pipe_to(party, board).is_some_and(|pipe| pipe.is_direct())
     }
 
     /// Keeps links' addresses listed at the gateway, repeats trials, and judges relays.
@@ -77,7 +86,7 @@ impl Mesh {
             let Some(pipe) = link.pipe().filter(|_| link.is_up()).cloned() else { continue };
             pipe.vouch(link.heard);
             waiting.extend(link.note_progress(now).map(|(since, rate)| (pipe, since, rate)));
-            rates.extend(link.way.tunnel_rate());
+            rates.extend(link.way.tunnel_rate().or(link.way.peak_rate()));
         }
         rates.sort_by(f64::total_cmp);
         let median = rates.get(rates.len() / 2).copied().unwrap_or(0.0);
@@ -138,7 +147,7 @@ impl Mesh {
                 let is_due = |last: Instant| now - last >= REDIAL || Some(last) < pipe.opened();
                 if peer.tunnel_dialled.is_none_or(is_due) {
                     self.peers[party].tunnel_dialled = Some(now.max(pipe.opened().unwrap_or(now)));
-                    drop(self.call(now, party, pipe.address, Patience::TUNNELLED, board));
+                    drop(self.call(now, party, pipe.route(), Patience::TUNNELLED, board));
                 }
             }
             (Some((id, link)), Some(_)) if link.drops_long_frames(now) => {

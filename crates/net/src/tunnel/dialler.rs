@@ -2,16 +2,17 @@
 
 use super::{
     proxy::ProxyClient,
-    stream::{self, OPENING, Tunnel},
+    stream::{self, STEP, Tunnel},
     wire::{Hello, Offer, Reply, Request},
 };
-use crate::api::Proxy;
+use crate::{api::Access, names::Names};
 use ed25519_dalek::SigningKey;
 use futures_util::future::select_ok;
 use parking_lot::Mutex;
-use std::time::Duration;
+use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::{
-    net::{TcpStream, lookup_host},
+    net::TcpStream,
+    task::spawn_blocking,
     time::{sleep, timeout},
 };
 
@@ -30,13 +31,22 @@ pub(super) struct Destination<'a> {
 
 pub(super) struct Dialler {
     proxy: Option<ProxyClient>,
+    pub names: Arc<Names>,
+    /// How often each door has failed. A name's addresses take turns by that, since one may accept TCP and serve nobody.
+    failures: Mutex<HashMap<String, usize>>,
     /// The congestion control that the last connection got.
     pub congestion_control: Mutex<Option<String>>,
 }
 
 impl Dialler {
-    pub fn new(proxy: Option<Proxy>) -> Self {
-        Self { proxy: proxy.map(ProxyClient::new), congestion_control: Mutex::default() }
+    pub fn new(access: &Access) -> Self {
+        let (failures, congestion_control) = Default::default();
+        Self {
+            proxy: access.proxy.clone().map(ProxyClient::new),
+            names: Names::new(access).into(),
+            failures,
+            congestion_control,
+        }
     }
 
     /// Returns the tunnel once the door has admitted it, or else a cause for an operator to read. An
@@ -50,8 +60,10 @@ impl Dialler {
     ) -> Result<Tunnel, String> {
         let address = door.address;
         let opening = async {
-            let mut tunnel = stream::connect(self.connect(address).await?, address).await?;
-            let reply = greet(&mut tunnel, door, secret, request, offer).await;
+            let tcp = self.step(address, self.connect(address)).await??;
+            let mut tunnel = self.step(address, stream::connect(tcp, address)).await??;
+            let reply =
+                self.step(address, greet(&mut tunnel, door, secret, request, offer)).await?;
             match reply.ok_or_else(|| format!("{address} closed the tunnel without an answer"))? {
                 Reply::Admitted => Ok(tunnel),
                 Reply::Forbidden if request == Request::Visits => {
@@ -60,18 +72,25 @@ impl Dialler {
                 refusal => Err(describe(refusal, door)),
             }
         };
-        timeout(OPENING, opening).await.unwrap_or_else(|_| {
+        opening.await.inspect_err(|_| *self.failures.lock().entry(address.into()).or_default() += 1)
+    }
+
+    async fn step<T>(&self, address: &str, step: impl Future<Output = T>) -> Result<T, String> {
+        timeout(STEP, step).await.map_err(|_| {
             let through = self.proxy.as_ref().map(|client| &client.proxy.address);
             let through = through.map(|proxy| format!(" through the proxy {proxy}"));
-            Err(format!("{address} gives no answer{}", through.unwrap_or_default()))
+            format!("{address} gives no answer{}", through.unwrap_or_default())
         })
     }
 
     async fn connect(&self, address: &str) -> Result<TcpStream, String> {
         let tcp = match &self.proxy {
-            None => connect(address).await?,
+            None => {
+                let turn = self.failures.lock().get(address).copied().unwrap_or(0);
+                connect(&self.names, address, turn).await?
+            }
             Some(client) => {
-                let reached = connect(&client.proxy.address).await;
+                let reached = connect(&self.names, &client.proxy.address, 0).await;
                 let mut tcp =
                     reached.map_err(|cause| format!("the proxy is out of reach: {cause}"))?;
                 client.connect(&mut tcp, address).await?;
@@ -84,10 +103,16 @@ impl Dialler {
     }
 }
 
-async fn connect(address: &str) -> Result<TcpStream, String> {
-    let found = lookup_host(address).await;
-    let found = found.map_err(|error| format!("{address} does not resolve: {error}"))?;
-    let attempts = Vec::from_iter(found.zip(0..).map(|(socket, place)| {
+/// Connects to any of a name's addresses, beginning with the one whose turn it is.
+async fn connect(names: &Arc<Names>, address: &str, turn: usize) -> Result<TcpStream, String> {
+    let (names, name) = (names.clone(), address.to_owned());
+    let found = spawn_blocking(move || names.resolve(&name))
+        .await
+        .unwrap_or_else(|error| Err(error.into()));
+    let mut found = found.map_err(|error| format!("{address} does not resolve: {error}"))?;
+    let turn = turn.checked_rem(found.len()).ok_or(format!("{address} does not resolve"))?;
+    found.rotate_left(turn);
+    let attempts = Vec::from_iter(found.into_iter().zip(0..).map(|(socket, place)| {
         Box::pin(async move {
             if place > 0 {
                 sleep(STAGGER * place).await;
@@ -95,9 +120,6 @@ async fn connect(address: &str) -> Result<TcpStream, String> {
             TcpStream::connect(socket).await
         })
     }));
-    if attempts.is_empty() {
-        return Err(format!("{address} does not resolve"));
-    }
     match timeout(CONNECTING, select_ok(attempts)).await {
         Ok(Ok((tcp, _))) => Ok(tcp),
         Ok(Err(error)) => Err(format!("TCP to {address} failed: {error}")),

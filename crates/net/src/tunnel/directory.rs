@@ -16,7 +16,7 @@ pub(crate) struct Directory {
     pub members: BTreeSet<(PublicKey, Member)>,
     /// Any other keys that may ask for notices, or call under a retired roster.
     pub former: BTreeSet<PublicKey>,
-    /// Some link needs a tunnel, so the node should be reachable at others' doors.
+    /// Some link may need a relay, so the node should be reachable at others' doors.
     pub needs_tunnels: bool,
 }
 

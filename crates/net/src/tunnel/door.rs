@@ -7,7 +7,7 @@
 use super::{
     relaying::Relaying,
     slots::Slots,
-    stream::{self, OPENING, Tunnel},
+    stream::{self, STEP, Tunnel},
     wire::{Challenge, Guests, Hello, Key, Reply, Request},
 };
 use crate::callers::holder;
@@ -128,14 +128,14 @@ impl Door {
         let strangers = Slots::<IpAddr>::default();
         loop {
             let (tcp, from) = stream::next_caller(&listener).await;
-            let greeting = timeout(OPENING, self.clone().greet(tcp, side));
+            let greeting = timeout(3 * STEP, self.clone().greet(tcp, side));
             strangers.spawn(holder(from.ip()), MAX_STRANGERS, greeting);
             strangers.trim(MAX_STRANGERS);
         }
     }
 
     async fn greet(self: Arc<Self>, tcp: TcpStream, side: Side) -> Option<()> {
-        let mut tunnel = stream::accept(&self.tls, tcp).await?;
+        let mut tunnel = timeout(STEP, stream::accept(&self.tls, tcp)).await.ok()??;
         let challenge = Challenge(rand::random());
         stream::say(&mut tunnel, &challenge).await?;
         let hello: Hello = stream::hear(&mut tunnel).await?;
@@ -284,7 +284,7 @@ impl Door {
 /// Gives a refusal. Closing with the caller's offer unread would reset the connection, and lose the reply.
 async fn refuse(mut tunnel: Tunnel, reply: Reply) -> Option<()> {
     stream::say(&mut tunnel, &reply).await?;
-    timeout(OPENING, stream::next_message(&mut tunnel)).await.ok()?.map(drop)
+    timeout(STEP, stream::next_message(&mut tunnel)).await.ok()?.map(drop)
 }
 
 /// Keeps a parked tunnel alive until it is claimed, pushed out or dead.

@@ -13,12 +13,16 @@ use super::{
     pipe::{Pipe, Pipes},
     stream, visits,
 };
-use crate::api::{AccessStatus, Config, Member, StartError};
+use crate::{
+    api::{AccessStatus, Config, Member, StartError},
+    names::Names,
+    udp::{Route, is_made_up},
+};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -42,23 +46,23 @@ pub(crate) struct Tunnels {
     station: Arc<Station>,
     calls: Arc<Calls>,
     door: Option<Arc<Door>>,
-    legs: Option<Arc<Legs>>,
+    /// The legs to each of the node's gateways.
+    gateways: Vec<Arc<Legs>>,
     relay_rate: u64,
     runtime: Mutex<Option<Runtime>>,
 }
 
 impl Tunnels {
-    /// Opens the door, and starts to dial the gateway, if there are such.
+    /// Opens the door, and starts to dial the gateways, if there are such.
     pub fn open(config: &Config, run: [u8; 8], wake: Wake) -> Result<Self, StartError> {
         let access = &config.access;
         let relay_rate = crate::pacer::bytes_per_second(config.mbit_s) as u64 / RELAY_SHARE;
-        let legs = (!access.gateways.is_empty()).then(|| {
-            let ipv6 = config.listen.is_ipv6();
-            Arc::new(Legs::new(access.gateways.clone(), config.members, ipv6, relay_rate, &wake))
-        });
+        let ipv6 = config.listen.is_ipv6();
+        let legs = |gateway| Arc::new(Legs::new(gateway, config.members, ipv6, relay_rate, &wake));
+        let gateways = access.gateways.iter().enumerate().map(legs).collect();
         let station = Arc::new(Station {
             run,
-            dialler: Dialler::new(access.proxy.clone()),
+            dialler: Dialler::new(access),
             directory: watch::Sender::default(),
             pipes: Arc::new(Pipes::new(Inbox::new(wake))),
             doors: Mutex::default(),
@@ -69,23 +73,22 @@ impl Tunnels {
         let take = move |caller, tunnel| callee.answer(Some(caller), MEETINGS, tunnel, None);
         let door = access.door.map(|_| Door::new(Owner::Node(Box::new(take)))).transpose()?;
         let calls = Arc::new(Calls::new(station.clone()));
-        let tunnels = Self { station, calls, door, legs, relay_rate, runtime: Mutex::default() };
+        let tunnels =
+            Self { station, calls, door, gateways, relay_rate, runtime: Mutex::default() };
         if let Some((address, door)) = access.door.zip(tunnels.door.clone()) {
             let runtime = tunnels.runtime()?;
             runtime.spawn(door.serve(stream::listen(&runtime, address)?, Side::Outside));
         }
-        if let Some(legs) = &tunnels.legs {
+        for legs in &tunnels.gateways {
             let (runtime, station) = (tunnels.runtime()?, &tunnels.station);
             for place in 0..legs.legs.len() {
                 runtime.spawn(legs.clone().keep(station.clone(), place));
             }
-            for address in access.gateways.iter().flat_map(|address| [address; PARKED_AT_GATEWAY]) {
-                runtime.spawn(parking::at_gateway(station.clone(), address.clone()));
+            for _ in 0..PARKED_AT_GATEWAY {
+                runtime.spawn(parking::at_gateway(station.clone(), legs.clone()));
             }
             if let Some(visitors) = &access.visitors {
-                for address in access.gateways.iter().cloned() {
-                    runtime.spawn(visits::receive(station.clone(), address, visitors.clone()));
-                }
+                runtime.spawn(visits::receive(station.clone(), legs.clone(), visitors.clone()));
             }
         }
         Ok(tunnels)
@@ -98,10 +101,12 @@ impl Tunnels {
             return Ok(runtime.handle().clone());
         }
         let runtime = kept.insert(stream::runtime(1)?);
-        if self.door.is_none() && self.legs.is_none() {
-            runtime.spawn(parking::at_members(self.station.clone()));
-        }
+        runtime.spawn(parking::at_members(self.station.clone()));
         Ok(runtime.handle().clone())
+    }
+
+    pub fn names(&self) -> &Arc<Names> {
+        &self.station.dialler.names
     }
 
     pub fn publish(&self, directory: Directory) {
@@ -144,26 +149,39 @@ impl Tunnels {
         self.station.pipes.at(address)
     }
 
-    /// Tells the gateway, if there is one, of a member's address. Returns the leg for it. The gateway sends there
-    /// unasked only if this node dials it.
-    pub fn list(&self, remote: SocketAddr, is_dialled: bool) -> Option<Arc<Leg>> {
-        Some(
-            self.legs
-                .as_ref()
-                .filter(|_| !crate::udp::is_made_up(remote.ip()))?
-                .list(remote, is_dialled),
-        )
+    /// Whether members can call this node at a door of its own or of its gateway.
+    pub fn has_door(&self) -> bool {
+        self.door.is_some() || !self.gateways.is_empty()
     }
 
-    /// Has the gateway send datagrams that were `made` at one time and were due to leave at another.
+    /// The local addresses that dials can take, of which there is at least one. They are those of the connected
+    /// gateways, if the node has gateways. Only a link can show that one reaches a member, so dials take them in turn.
+    pub fn ways_out(&self) -> Vec<Option<IpAddr>> {
+        let open = self.gateways.iter().filter(|legs| legs.is_open());
+        let open = Vec::from_iter(open.map(|legs| Some(legs.local)));
+        if open.is_empty() { vec![self.gateways.first().map(|legs| legs.local)] } else { open }
+    }
+
+    fn gateway(&self, route: Route) -> Option<&Arc<Legs>> {
+        let gateway = self.gateways.iter().find(|legs| Some(legs.local) == route.local);
+        gateway.filter(|_| !is_made_up(route.remote.ip()))
+    }
+
+    /// Tells the route's gateway, if it has one, of a member's address. Returns the leg for it. The gateway sends
+    /// there unasked only if this node dials it.
+    pub fn list(&self, route: Route, is_dialled: bool) -> Option<Arc<Leg>> {
+        Some(self.gateway(route)?.list(route.remote, is_dialled))
+    }
+
+    /// Has the route's gateway send datagrams that were `made` at one time and were due to leave at another.
     pub fn send_by_gateway(
         &self,
-        remote: SocketAddr,
+        route: Route,
         bytes: &[u8],
         segment: usize,
         [made, due]: [Instant; 2],
     ) {
-        self.legs.iter().for_each(|legs| legs.send(remote, bytes, segment, made, due));
+        self.gateway(route).inspect(|legs| legs.send(route.remote, bytes, segment, made, due));
     }
 
     pub fn take(&self) -> Vec<Delivery> {
@@ -175,12 +193,11 @@ impl Tunnels {
     }
 
     pub fn status(&self) -> AccessStatus {
-        let parks = self.door.is_none() && self.legs.is_none();
-        let parks = parks && self.station.directory.borrow().needs_tunnels;
+        let parks = !self.has_door() && self.station.directory.borrow().needs_tunnels;
         let doors = self.station.doors.lock();
         let doors = BTreeSet::from_iter(doors.keys().map(|(_, door)| &door.name));
         AccessStatus {
-            gateway_error: self.legs.as_ref().and_then(|legs| legs.error()),
+            gateways: self.gateways.iter().map(|legs| legs.status()).collect(),
             visit_errors: self.station.visit_errors.lock().values().cloned().collect(),
             doors: parks.then_some(doors.len()),
             congestion_control: self.station.dialler.congestion_control.lock().clone(),
@@ -190,8 +207,9 @@ impl Tunnels {
     /// Lets farewells leave, and then ends every tunnel and frees the door's port.
     pub fn close(&self) {
         let began = Instant::now();
-        let is_drained =
-            || self.station.pipes.are_drained() && self.legs.iter().all(|legs| legs.are_drained());
+        let is_drained = || {
+            self.station.pipes.are_drained() && self.gateways.iter().all(|legs| legs.are_drained())
+        };
         while !is_drained() && began.elapsed() < LINGER {
             thread::sleep(Duration::from_millis(2));
         }

@@ -1,17 +1,18 @@
 //! What tunnels have brought, until the network's thread takes it.
 
 use super::outlet::Wake;
+use crate::udp::Route;
 use parking_lot::Mutex;
-use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Instant};
+use std::{collections::VecDeque, sync::Arc, time::Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What a delivery takes of its tunnel's room beside its bytes, so that empty ones are bounded too.
 const OVERHEAD: usize = 128;
 const AT_ONCE: usize = 256;
 
-/// Datagrams from one address. All but the last are `segment` bytes long.
+/// Datagrams that came by one route. All but the last are `segment` bytes long.
 pub(crate) struct Delivery {
-    pub remote: SocketAddr,
+    pub route: Route,
     /// When they count as having arrived.
     pub at: Instant,
     pub segment: usize,

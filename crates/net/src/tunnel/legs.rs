@@ -1,4 +1,7 @@
-//! The node's end of the tunnels to its own gateway, which take the place of its UDP socket.
+//! The node's end of the tunnels to one of its own gateways, which take the place of its UDP socket.
+//!
+//! The node uses all its gateways at once, as a host uses several addresses of its own. Each has a made-up
+//! local address, so QUIC answers a call through the gateway that brought it.
 //!
 //! Each peer's datagrams keep to one *leg*, and there are about as many legs as peers. So a loss on the
 //! way to the gateway holds up few links, and no one connection's window limits the node.
@@ -17,18 +20,26 @@ use super::{
     tagging::Tags,
     wire::{self, Addressee, Record, Request, Run},
 };
-use crate::{lateness::Lateness, rate::Least, udp::is_made_up};
+use crate::{
+    api::GatewayStatus,
+    lateness::Lateness,
+    rate::Least,
+    udp::{MADE_UP, Route, is_made_up},
+};
 use futures_util::StreamExt;
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
     hash::{BuildHasher, RandomState},
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Notify, Semaphore},
     time::{sleep, timeout},
 };
 
@@ -40,13 +51,15 @@ const MAX_HELD: usize = 8 << 20;
 /// Each end speaks at least this often, and takes a leg for dead after that long a silence.
 pub(super) const BEAT: Duration = Duration::from_secs(1);
 pub(super) const SILENCE: Duration = Duration::from_secs(8);
-/// The pause after every gateway has failed.
+/// A leg is opened no more often than this.
 const PAUSE: Duration = Duration::from_millis(500);
 /// At most this much of a leg's delay is hidden from peers. That covers one timeout of TCP's. A longer
 /// delay is a real queue, for which they should slow down.
 const MAX_HIDDEN: Duration = Duration::from_millis(300);
 /// An address counts as a member's for this long after it was last dialled or linked.
 const LISTED: Duration = Duration::from_secs(60);
+/// A gateway is in use for this long after it has brought a datagram. A link speaks several times in that time.
+const IN_USE: Duration = Duration::from_secs(10);
 
 /// How much longer than its least a leg has taken, by stamps from the other end's clock.
 #[derive(Default)]
@@ -83,6 +96,7 @@ pub(super) fn respell(address: SocketAddr, ipv6: bool) -> SocketAddr {
 
 pub(crate) struct Leg {
     outlet: Outlet,
+    is_open: AtomicBool,
     /// When the datagrams were made that it held up.
     pub lateness: Mutex<Lateness>,
 }
@@ -90,6 +104,10 @@ pub(crate) struct Leg {
 impl Leg {
     pub fn is_full(&self) -> bool {
         self.outlet.is_full()
+    }
+
+    fn is_open(&self) -> bool {
+        self.is_open.load(Ordering::Relaxed)
     }
 }
 
@@ -102,35 +120,43 @@ struct Listing {
 }
 
 pub(super) struct Legs {
-    /// The gateways' inside addresses. One is in use, and the others are spares.
-    gateways: Vec<String>,
-    /// How often the node has moved on to the next of them.
-    moves: watch::Sender<usize>,
+    /// The gateway's inside address.
+    pub address: String,
+    /// The made-up address that stands for it.
+    pub local: IpAddr,
     pub legs: Vec<Arc<Leg>>,
     listed: Mutex<HashMap<SocketAddr, Listing>>,
     hasher: RandomState,
     origin: Instant,
     ipv6: bool,
     relay_rate: u64,
-    /// Why each gateway last failed, until one is reached.
-    errors: Mutex<Vec<Option<String>>>,
+    /// Why the gateway cannot be reached, while no leg is open.
+    error: Mutex<Option<String>>,
+    /// When it last brought a datagram.
+    heard: Mutex<Option<Instant>>,
+    /// Tells that the last leg has ended. Any other tunnel to the gateway is then likely to be dead too.
+    pub lost: Notify,
 }
 
 impl Legs {
+    /// The legs to the gateway that has this place among the node's, and this inside address.
     pub fn new(
-        gateways: Vec<String>,
+        (place, address): (usize, &String),
         members: usize,
         ipv6: bool,
         relay_rate: u64,
         wake: &Wake,
     ) -> Self {
         let leg = |_| {
-            Arc::new(Leg { outlet: Outlet::new(ENOUGH, wake.clone()), lateness: Mutex::default() })
+            let (is_open, lateness) = Default::default();
+            Arc::new(Leg { outlet: Outlet::new(ENOUGH, wake.clone()), is_open, lateness })
         };
         Self {
-            errors: vec![None; gateways.len()].into(),
-            gateways,
-            moves: watch::Sender::new(0),
+            address: address.clone(),
+            local: Ipv6Addr::from_bits(MADE_UP | place as u128).into(),
+            error: Mutex::default(),
+            heard: Mutex::default(),
+            lost: Notify::new(),
             legs: (0..members.clamp(1, MAX_LEGS)).map(leg).collect(),
             listed: Mutex::default(),
             hasher: RandomState::new(),
@@ -140,14 +166,26 @@ impl Legs {
         }
     }
 
-    /// Why no gateway can be reached, if that is so.
-    pub fn error(&self) -> Option<String> {
-        let errors = Vec::from_iter(self.errors.lock().iter().flatten().cloned());
-        (!errors.is_empty()).then(|| errors.join("; "))
+    pub fn status(&self) -> GatewayStatus {
+        GatewayStatus {
+            address: self.address.clone(),
+            error: self.error.lock().clone(),
+            is_in_use: self.heard.lock().is_some_and(|heard| heard.elapsed() < IN_USE),
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.legs.iter().any(|leg| leg.is_open())
     }
 
     pub fn are_drained(&self) -> bool {
-        self.error().is_some() || self.legs.iter().all(|leg| leg.outlet.queued() == 0)
+        self.legs.iter().all(|leg| !leg.is_open() || leg.outlet.queued() == 0)
+    }
+
+    /// The leg in this place, or else the next that is open. A proxy may allow fewer connections than there are legs.
+    fn leg(&self, place: usize) -> &Arc<Leg> {
+        let mut in_turn = self.legs[place..].iter().chain(&self.legs[..place]);
+        in_turn.find(|leg| leg.is_open()).unwrap_or(&self.legs[place])
     }
 
     /// Notes a member's address, and returns its leg, which is the least used.
@@ -160,7 +198,7 @@ impl Legs {
         });
         let is_dialled = is_dialled || listed.get(&remote).is_some_and(|known| known.is_dialled);
         listed.insert(remote, Listing { place, renewed: now, is_dialled });
-        self.legs[place].clone()
+        self.leg(place).clone()
     }
 
     /// Queues datagrams of `segment` bytes each, but for the last.
@@ -184,53 +222,45 @@ impl Legs {
         };
         let [made, left] = [made, left].map(|at| nanos(self.origin, at));
         let most = if addressee == Addressee::Stranger { ENOUGH } else { MAX_HELD };
-        put(&self.legs[place].outlet, most, &Record::Out { run, addressee, made, left }, bytes);
+        put(&self.leg(place).outlet, most, &Record::Out { run, addressee, made, left }, bytes);
     }
 
-    /// Keeps one leg connected to the gateway that is in use.
+    /// Keeps one leg connected.
     pub async fn keep(self: Arc<Self>, station: Arc<Station>, place: usize) {
-        let leg = &self.legs[place];
-        let mut moves = self.moves.subscribe();
+        let (leg, address) = (&self.legs[place], &self.address);
         loop {
-            let turn = *moves.borrow();
-            let gateway = turn % self.gateways.len();
-            let address = &self.gateways[gateway];
             let began = Instant::now();
-            let serving = async {
-                let (mut tunnel, secret) = open_at_gateway(&station, address, Request::Udp).await?;
-                let tags = timeout(SILENCE, Tags::of_node(&mut tunnel, &secret)).await;
-                let tags = tags.ok().flatten().ok_or(format!("{address} agreed on no key"))?;
-                if self.error().is_some() {
-                    tracing::info!(address, "reached the gateway");
+            match self.open(&station).await {
+                Ok(opened) => {
+                    leg.is_open.store(true, Ordering::Relaxed);
+                    if self.error.lock().take().is_some() {
+                        tracing::info!(address, "reached the gateway");
+                    }
+                    self.carry(&station, leg, opened).await;
+                    leg.is_open.store(false, Ordering::Relaxed);
+                    if !self.is_open() {
+                        self.lost.notify_waiters();
+                    }
                 }
-                self.errors.lock().fill(None);
-                self.carry(&station, leg, place == 0, (tunnel, tags)).await;
-                Ok::<(), String>(())
-            };
-            let has_moved = moves.wait_for(|now| now % self.gateways.len() != gateway);
-            let outcome = tokio::select! {
-                outcome = serving => outcome,
-                _ = has_moved => Ok(()),
-            };
-            leg.outlet.clear();
-            if let Err(cause) = outcome {
-                if self.errors.lock()[gateway].replace(cause.clone()).is_none() {
-                    tracing::warn!("cannot use the gateway: {cause}");
+                Err(cause) => {
+                    if !self.is_open() && self.error.lock().replace(cause.clone()).is_none() {
+                        tracing::warn!("cannot use the gateway: {cause}");
+                    }
                 }
-                self.moves.send_modify(|moves| *moves += usize::from(*moves == turn));
             }
+            leg.outlet.clear();
             sleep(PAUSE.saturating_sub(began.elapsed())).await;
         }
     }
 
-    /// Serves a leg until its tunnel ends. The first leg also tells the gateway whom to admit.
-    async fn carry(
-        &self,
-        station: &Station,
-        leg: &Leg,
-        is_first: bool,
-        (tunnel, mut tags): (Tunnel, Tags),
-    ) {
+    async fn open(&self, station: &Station) -> Result<(Tunnel, Tags), String> {
+        let (mut tunnel, secret) = open_at_gateway(station, &self.address, Request::Udp).await?;
+        let tags = timeout(SILENCE, Tags::of_node(&mut tunnel, &secret)).await;
+        Ok((tunnel, tags.ok().flatten().ok_or(format!("{} agreed on no key", self.address))?))
+    }
+
+    /// Serves a leg until its tunnel ends. Each tells the gateway whom to admit, since any may be the only one.
+    async fn carry(&self, station: &Station, leg: &Leg, (tunnel, mut tags): (Tunnel, Tags)) {
         let (writer, mut reader) = tunnel.split();
         let room = Arc::new(Semaphore::new(MAX_HELD));
         let mut delay = LegDelay::default();
@@ -241,14 +271,18 @@ impl Legs {
                 for (record, bytes) in wire::records(&message) {
                     match record {
                         Record::In { run, arrived } => {
+                            *self.heard.lock() = Some(now);
                             let hidden = delay.excess(self.origin, now, arrived).min(MAX_HIDDEN);
                             let delivery = Delivery {
-                                remote: respell(run.remote, self.ipv6),
+                                route: Route {
+                                    remote: respell(run.remote, self.ipv6),
+                                    local: Some(self.local),
+                                },
                                 at: now.checked_sub(hidden).unwrap_or(now),
                                 segment: run.segment.into(),
                                 bytes: bytes.into(),
                             };
-                            if !is_made_up(delivery.remote.ip()) {
+                            if !is_made_up(delivery.route.remote.ip()) {
                                 station.pipes.inbox.deliver(&room, delivery).await;
                             }
                         }
@@ -264,10 +298,8 @@ impl Legs {
         let telling = async {
             let mut changes = station.directory.subscribe();
             loop {
-                if is_first {
-                    let guests = changes.borrow_and_update().guests(self.relay_rate);
-                    put(&leg.outlet, usize::MAX, &Record::Guests(guests), &[]);
-                }
+                let guests = changes.borrow_and_update().guests(self.relay_rate);
+                put(&leg.outlet, usize::MAX, &Record::Guests(guests), &[]);
                 while timeout(BEAT, changes.changed()).await.is_err() {
                     leg.outlet.push(0, MAX_HELD, |_| {});
                 }

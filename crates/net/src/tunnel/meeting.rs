@@ -8,7 +8,7 @@ use super::{
     directory::Directory,
     pipe::{Pipe, Pipes},
     slots::Slots,
-    stream::{self, OPENING, Tunnel},
+    stream::{self, STEP, Tunnel},
     wire::{Answer, Introduction, Key, Offer, Request, Role, key_of},
 };
 use crate::api::Member;
@@ -67,7 +67,7 @@ impl Station {
             stream::say(&mut tunnel, &offer.sign(Role::Caller, &callee, secret)).await?;
             Some(callee)
         };
-        let met = timeout(OPENING / 2, meeting).await.ok().flatten();
+        let met = timeout(STEP / 2, meeting).await.ok().flatten();
         let met = met.ok_or_else(|| format!("{} did not answer at {address}", callee.name))?;
         let doors = self.doors.lock().len();
         let pipe =
@@ -83,7 +83,7 @@ impl Station {
         tunnel: Tunnel,
         offer: Option<Offer>,
     ) {
-        self.answering.spawn(source, limit, timeout(OPENING, self.clone().meet(tunnel, offer)));
+        self.answering.spawn(source, limit, timeout(STEP, self.clone().meet(tunnel, offer)));
     }
 
     async fn meet(self: Arc<Self>, mut tunnel: Tunnel, offer: Option<Offer>) -> Option<()> {

@@ -7,7 +7,7 @@
 //!
 //! | Path | How the datagrams travel |
 //! | --- | --- |
-//! | `gateway` | Over the node's [`legs`] to its own [`gateway`], and from there as UDP. The link keeps its parity and its rate control |
+//! | `gateway` | Over the node's [`legs`] to a [`gateway`] of its own, and from there as UDP. The link keeps its parity and its rate control |
 //! | `tcp` | In a tunnel from one member to the other's door |
 //! | `relay` | In two tunnels that a third member's [`door`] has joined. The callee had [parked](parking) its own there |
 //!
@@ -28,6 +28,7 @@ mod gateway;
 mod handle;
 mod inbox;
 mod legs;
+mod login;
 #[cfg(test)]
 mod lying_doors;
 mod meeting;

@@ -1,11 +1,12 @@
 //! Keeps tunnels parked at doors, so that a node with no open port can be called.
 //!
-//! A node behind a gateway parks there. One that has neither a gateway nor a door parks at every
-//! member's door, but only while some link needs a tunnel.
+//! A node parks at each of its own gateways. It parks at every member's door too, but only while some link
+//! may need a relay.
 
 use super::{
     dialler::Destination,
     door::SILENCE,
+    legs::Legs,
     meeting::Station,
     stream::Tunnel,
     wire::{self, Key, Request},
@@ -86,10 +87,13 @@ async fn at_member(station: Arc<Station>, id: (Key, Member)) -> Option<()> {
 }
 
 /// Keeps one tunnel parked at the bank's own gateway.
-pub(super) async fn at_gateway(station: Arc<Station>, address: String) {
+pub(super) async fn at_gateway(station: Arc<Station>, gateway: Arc<Legs>) {
     loop {
-        match open_at_gateway(&station, &address, Request::Park).await {
-            Ok((tunnel, _)) => await_call(&station, None, tunnel).await,
+        match open_at_gateway(&station, &gateway.address, Request::Park).await {
+            Ok((tunnel, _)) => tokio::select! {
+                () = await_call(&station, None, tunnel) => {}
+                () = gateway.lost.notified() => {}
+            },
             Err(_) => sleep(PAUSE).await,
         }
     }

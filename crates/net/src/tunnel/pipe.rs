@@ -10,7 +10,7 @@ use super::{
     stream::{self, Tunnel},
     wire::{self, Introduction, Key},
 };
-use crate::udp::MADE_UP;
+use crate::udp::{MADE_UP, Route};
 use futures_util::StreamExt;
 use parking_lot::Mutex;
 use std::{
@@ -68,6 +68,10 @@ pub(crate) struct Pipe {
 }
 
 impl Pipe {
+    pub fn route(&self) -> Route {
+        Route { remote: self.address, local: None }
+    }
+
     fn current(&self) -> Option<Arc<Strand>> {
         self.strands.lock().last().cloned()
     }
@@ -277,7 +281,7 @@ impl Pipes {
                 *strand.heard.lock() = at;
                 for datagram in wire::datagrams(&message).filter(|datagram| !datagram.is_empty()) {
                     let (segment, bytes) = (datagram.len(), datagram.into());
-                    let delivery = Delivery { remote: pipe.address, at, segment, bytes };
+                    let delivery = Delivery { route: pipe.route(), at, segment, bytes };
                     self.inbox.deliver(&room, delivery).await;
                 }
             }

@@ -33,8 +33,8 @@ use tokio_tungstenite::{
     },
 };
 
-/// How long a tunnel may take to open. That is six round trips, and a loss can cost seconds.
-pub(super) const OPENING: Duration = Duration::from_secs(20);
+/// How long each step may take that opens a tunnel. It has up to two round trips, and a loss can cost seconds.
+pub(super) const STEP: Duration = Duration::from_secs(20);
 /// The kernel takes no more while this much is unsent, so the scheduler still chooses what goes next.
 #[cfg(target_os = "linux")]
 const UNSENT: u32 = 16 << 10;

@@ -292,7 +292,7 @@ fn birch() -> Arc<Station> {
     };
     Arc::new(Station {
         run: [2; 8],
-        dialler: Dialler::new(None),
+        dialler: Dialler::new(&Default::default()),
         directory: tokio::sync::watch::Sender::new(directory),
         pipes: Arc::new(Pipes::new(Inbox::new(Arc::new(|| {})))),
         doors: Default::default(),
@@ -444,7 +444,10 @@ async fn slow_credentials_are_named_and_fetched_only_once() {
     });
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = proxy.local_addr().unwrap().to_string();
-    let dialler = Dialler::new(Some(Proxy { address, credentials: Some(credentials) }));
+    let dialler = Dialler::new(&crate::Access {
+        proxy: Some(Proxy { address, credentials: Some(credentials) }),
+        ..Default::default()
+    });
     let door = Destination { address: "birch.example:443", owner: Some("birch") };
     let open = async || dialler.open(door, &secret(1), Request::Call, None).await.unwrap_err();
 

@@ -8,6 +8,7 @@
 
 use super::{
     door::{AWAITING_PARKED, Callee, Door, MAX_STRANGERS, PING, SILENCE},
+    legs::Legs,
     meeting::Station,
     parking::{self, PAUSE, SPACING},
     slots::Slots,
@@ -15,35 +16,31 @@ use super::{
     wire::{self, Request, Visitor},
 };
 use crate::{api::Visitors, callers::holder};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use std::{
     collections::HashMap,
     net::IpAddr,
     sync::{Arc, Weak},
-    time::Duration,
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpListener,
-    sync::{Mutex, Semaphore},
+    sync::Mutex,
     time::{sleep, timeout},
 };
 use tokio_tungstenite::tungstenite::Message;
 
 /// The tunnels that a node keeps parked at each gateway.
 const PARKED: usize = 8;
-/// The most visits at a node through each gateway. Its listener keeps half as many, so this bounds only those that are
-/// ending.
+/// The most visits through each gateway. A listener keeps half as many, and beyond this the address that
+/// has the most loses its oldest.
 const MAX_VISITS: usize = 1024;
 /// The most bytes that are copied at once.
 const CHUNK: usize = 32 << 10;
-/// How long an end that has said all waits for the other to close. Closing with bytes unread resets the connection,
-/// which could lose a refusal.
-const LINGER: Duration = Duration::from_secs(5);
 
 /// Hands each caller at a gateway's port to the node, for as long as it is polled.
 pub(super) async fn forward(door: Arc<Door>, listener: TcpListener) {
-    let waiting = Slots::<IpAddr>::default();
+    let (waiting, visits) = (Slots::<IpAddr>::default(), Arc::new(Slots::default()));
     // These locks are fair. A caller first passes its address's, so a flood has one place in the common queue.
     let queue = Arc::new(Mutex::new(()));
     let mut by_address = HashMap::<IpAddr, Weak<Mutex<()>>>::new();
@@ -53,7 +50,7 @@ pub(super) async fn forward(door: Arc<Door>, listener: TcpListener) {
         by_address.retain(|_, line| line.strong_count() > 0);
         let line = by_address.get(&address).and_then(Weak::upgrade).unwrap_or_default();
         by_address.insert(address, Arc::downgrade(&line));
-        let (door, queue) = (door.clone(), queue.clone());
+        let (door, queue, visits) = (door.clone(), queue.clone(), visits.clone());
         let handing = async move {
             let mut tunnel = {
                 let _turns = (line.lock().await, queue.lock().await);
@@ -65,7 +62,9 @@ pub(super) async fn forward(door: Arc<Door>, listener: TcpListener) {
             };
             drop(tcp.set_nodelay(true));
             stream::say(&mut tunnel, &Visitor(from)).await?;
-            Some(tokio::spawn(splice(tunnel, tcp)))
+            visits.spawn(address, MAX_VISITS, splice(tunnel, tcp));
+            visits.trim(MAX_VISITS);
+            Some(())
         };
         waiting.spawn(address, MAX_STRANGERS, timeout(AWAITING_PARKED, handing));
         waiting.trim(MAX_STRANGERS);
@@ -73,11 +72,11 @@ pub(super) async fn forward(door: Arc<Door>, listener: TcpListener) {
 }
 
 /// Gives `visitors` the connections that come through one of the node's gateways.
-pub(super) async fn receive(station: Arc<Station>, gateway: String, visitors: Visitors) {
-    let places = Arc::new(Semaphore::new(MAX_VISITS));
+pub(super) async fn receive(station: Arc<Station>, legs: Arc<Legs>, visitors: Visitors) {
+    let (visits, gateway) = (Slots::<IpAddr>::default(), &legs.address);
     let park = async || {
-        while let Ok(place) = places.clone().acquire_owned().await {
-            let opened = parking::open_at_gateway(&station, &gateway, Request::Visits).await;
+        loop {
+            let opened = parking::open_at_gateway(&station, gateway, Request::Visits).await;
             let mut tunnel = match opened {
                 Ok((tunnel, _)) => tunnel,
                 Err(cause) => {
@@ -89,12 +88,16 @@ pub(super) async fn receive(station: Arc<Station>, gateway: String, visitors: Vi
                     continue;
                 }
             };
-            station.visit_errors.lock().remove(&gateway);
-            let called = parking::first_words(&mut tunnel).await;
+            station.visit_errors.lock().remove(gateway);
+            let called = tokio::select! {
+                called = parking::first_words(&mut tunnel) => called,
+                () = legs.lost.notified() => None,
+            };
             if let Some(Visitor(from)) = called.and_then(|words| wire::decode(&words)) {
                 let (own, listeners) = tokio::io::duplex(CHUNK);
                 drop(visitors.send((listeners, from)).await);
-                tokio::spawn(async move { (splice(tunnel, own).await, place) });
+                visits.spawn(holder(from.ip()), MAX_VISITS, splice(tunnel, own));
+                visits.trim(MAX_VISITS);
             }
             sleep(SPACING).await;
         }
@@ -102,7 +105,10 @@ pub(super) async fn receive(station: Arc<Station>, gateway: String, visitors: Vi
     futures_util::future::join_all((0..PARKED).map(|_| park())).await;
 }
 
-/// Copies bytes both ways between a tunnel and a connection, until either ends.
+/// Copies bytes both ways between a tunnel and a connection, until the tunnel's other end has closed or is dead.
+///
+/// Neither the tunnel nor the connection is dropped before its other end has read all. Buffers on the way can hold minutes of a thin
+/// link's download, and a reset would lose them.
 async fn splice(tunnel: Tunnel, connection: impl AsyncRead + AsyncWrite) -> Option<()> {
     let (mut to_tunnel, mut from_tunnel) = tunnel.split();
     let (mut reader, mut writer) = tokio::io::split(connection);
@@ -116,9 +122,7 @@ async fn splice(tunnel: Tunnel, connection: impl AsyncRead + AsyncWrite) -> Opti
             };
             timeout(SILENCE, to_tunnel.send(message)).await.ok()?.ok()?;
         }
-        timeout(SILENCE, to_tunnel.send(Message::Close(None))).await.ok()?.ok()?;
-        sleep(LINGER).await;
-        Some(())
+        timeout(SILENCE, to_tunnel.send(Message::Close(None))).await.ok()?.ok()
     };
     let receiving = async {
         loop {
@@ -133,7 +137,14 @@ async fn splice(tunnel: Tunnel, connection: impl AsyncRead + AsyncWrite) -> Opti
         }
     };
     tokio::select! {
-        ended = sending => ended,
-        ended = receiving => ended,
+        () = sending.then(|_| std::future::pending()) => {}
+        ended = receiving => ended?,
     }
+    drop((to_tunnel, from_tunnel));
+    writer.shutdown().await.ok()?;
+    timeout(SILENCE, tokio::io::copy(&mut reader, &mut tokio::io::sink()))
+        .await
+        .ok()?
+        .ok()
+        .map(drop)
 }

@@ -17,6 +17,12 @@ pub struct Habits {
     pub stall: Duration,
     /// A proxy demands this value of `Proxy-Authorization`.
     pub login: Option<&'static str>,
+    /// A proxy answers 401 and not 407.
+    pub says_401: bool,
+    /// A proxy answers for this address as for a wrong login.
+    pub forbidden: Option<SocketAddr>,
+    /// Whatever comes is held up for this long.
+    pub delay: Duration,
 }
 
 /// A TCP forwarder to one address, or else a CONNECT proxy to the ports of its own host.
@@ -67,11 +73,14 @@ fn serve(mut client: &TcpStream, to: Option<SocketAddr>, habits: &Mutex<Habits>)
         None => {
             let lines = BufReader::new(client).lines().map_while(Result::ok);
             let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-            let login = habits.lock().unwrap().login;
-            if login.is_some_and(|login| !head.contains(&format!("Proxy-Authorization: {login}"))) {
-                return client.write_all(b"HTTP/1.1 407 No\r\n\r\n").ok();
-            }
+            let Habits { login, says_401, forbidden, .. } = *habits.lock().unwrap();
             let target: SocketAddr = head.first()?.split(' ').nth(1)?.parse().ok()?;
+            if login.is_some_and(|login| !head.contains(&format!("Proxy-Authorization: {login}")))
+                || forbidden == Some(target)
+            {
+                return write!(client, "HTTP/1.1 {} No\r\n\r\n", if says_401 { 401 } else { 407 })
+                    .ok();
+            }
             assert_eq!(target.ip(), client.local_addr().ok()?.ip());
             let Ok(server) = TcpStream::connect(target) else {
                 return client.write_all(b"HTTP/1.1 503 No\r\n\r\n").ok();
@@ -87,6 +96,8 @@ fn serve(mut client: &TcpStream, to: Option<SocketAddr>, habits: &Mutex<Habits>)
             while habits.lock().unwrap().frozen {
                 thread::sleep(Duration::from_millis(10));
             }
+            let delay = habits.lock().unwrap().delay;
+            thread::sleep(delay);
             passed += len;
             if passed >= buffer.len() {
                 passed = 0;

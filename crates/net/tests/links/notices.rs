@@ -18,6 +18,7 @@ fn node(cluster: &Cluster, party: usize, key_of: &Identity, repeats: usize) -> N
     })
     .unwrap();
     port.post(NoticeBoard {
+        address: tidewater_net::NO_ADDRESS.into(),
         link_key: key_of.secrets.link_key(),
         readers: own.roster.cards().iter().map(|card| card.link_key).collect(),
         notice: Box::new(move |roster| roster.0.repeat(repeats).into()),

@@ -348,7 +348,7 @@ fn nodes_behind_gateways_link_to_each_other_and_to_every_other_kind() {
     }
     // Neither of these has a door, so they meet at a gateway.
     eventually("a relay", || matches!(nodes[2].path(3), Some(Path::Relay(_))));
-    assert_eq!(nodes[1].network.port().access().gateway_error, None);
+    assert_eq!(nodes[1].network.port().access().gateway_error(), None);
 }
 
 #[test]
@@ -357,7 +357,7 @@ fn a_gateway_that_is_wrong_is_named_and_one_that_restarts_is_used_again() {
     let (a, b) = (cluster.with(0, behind(&[cluster.spare(0)])), cluster.with(1, Access::default()));
     let says = |node: &Node, text: &str| {
         eventually(text, || {
-            node.network.port().access().gateway_error.is_some_and(|error| error.contains(text))
+            node.network.port().access().gateway_error().is_some_and(|error| error.contains(text))
         });
     };
     says(&a, &format!("TCP to {} failed", cluster.spare(0)));
@@ -410,6 +410,7 @@ fn a_node_that_serves_no_roster_gets_a_notice_at_a_door_and_through_gateways() {
         let own = &cluster.identities[party];
         let port = Port::open(Config { access, ..cluster.config(party) }).unwrap();
         port.post(NoticeBoard {
+            address: tidewater_net::NO_ADDRESS.into(),
             link_key: own.secrets.link_key(),
             readers: own.roster.cards().iter().map(|card| card.link_key).collect(),
             notice: Box::new(|_| pattern(900_000)),
@@ -480,4 +481,183 @@ fn a_gateway_brings_filers_to_a_node_with_no_port_and_loses_none_of_its_last_wor
             });
         }
     });
+}
+
+impl Cluster {
+    /// A party's spare gateway, which has this outer port and the next as its inside one. No card leads there.
+    fn spare_gateway(&self, party: Party, port: u16) -> Gateway {
+        let cards = vec![self.identities[0].roster.cards()[party].clone()];
+        let (listen, inside) = (self.spare(port), self.spare(port + 1));
+        Gateway::start(GatewayConfig { cards, listen, inside, filers: None }).unwrap()
+    }
+}
+
+#[test]
+fn links_return_after_each_first_gateway_has_been_restarted_beside_its_spare() {
+    let cluster = Cluster::new();
+    let _spares = [cluster.spare_gateway(0, 10), cluster.spare_gateway(1, 12)];
+    let firsts = [cluster.gateway(0, 0, 0), cluster.gateway(1, 1, 1)];
+    let [a, b] = [(0, 11), (1, 13)].map(|(party, spare)| {
+        cluster.with(party, behind(&[cluster.spare(party as u16), cluster.spare(spare)]))
+    });
+    exchange([(0, &a), (1, &b)]);
+    drop(firsts);
+    eventually("the link's end", || a.path(1).is_none() && b.path(0).is_none());
+    let _firsts = [cluster.gateway(0, 0, 0), cluster.gateway(1, 1, 1)];
+    [&a, &b].into_iter().for_each(Node::forget_events);
+    exchange([(0, &a), (1, &b)]);
+}
+
+#[test]
+fn a_gateway_that_is_listed_second_admits_members_and_answers_their_calls() {
+    let cluster = Cluster::new();
+    let _gateways = [cluster.spare_gateway(0, 10), cluster.gateway(0, 0, 0)];
+    // It cannot call anybody, so each link must come through the gateway that its card names.
+    let mut membership = cluster.member(0);
+    membership.addresses[1..].fill(NO_ADDRESS.into());
+    let access = behind(&[cluster.spare(11), cluster.spare(0)]);
+    let a = start(membership, Config { access, ..cluster.config(0) }, Conditions::default());
+    let _others = [cluster.with(1, Access::default()), cluster.with(2, outbound())];
+    a.awaits(1, Path::Gateway);
+    a.awaits(2, Path::Tcp);
+}
+
+#[test]
+fn a_node_dials_through_its_spare_if_its_first_gateway_reaches_no_member() {
+    let cluster = Cluster::new();
+    // A socket of IPv6 alone can send nothing to the members.
+    let cards = vec![cluster.identities[0].roster.cards()[0].clone()];
+    let listen = SocketAddr::from((std::net::Ipv6Addr::LOCALHOST, tidewater_ports::free_ports(1)));
+    let cut_off = GatewayConfig { cards, listen, inside: cluster.spare(0), filers: None };
+    let _gateways = [Gateway::start(cut_off).unwrap(), cluster.spare_gateway(0, 10)];
+    let a = cluster.with(0, behind(&[cluster.spare(0), cluster.spare(11)]));
+    let b = cluster.with(1, Access::default());
+    exchange([(0, &a), (1, &b)]);
+}
+
+#[test]
+fn an_address_that_the_proxy_forbids_with_407_ends_no_other_link_and_is_reached_by_a_relay() {
+    let cluster = Cluster::new();
+    let proxy = Middlebox::start(&cluster.host(), None);
+    let forbidden = Some(cluster.socket(2));
+    proxy.set(Habits { login: Some(LOGIN), forbidden, ..Habits::default() });
+    let doors = [1, 2].map(|party| cluster.with(party, cluster.door(party)));
+    let a = cluster.with(0, through(&proxy, &Arc::new(Mutex::new("anna:hush"))));
+    a.awaits(1, Path::Tcp);
+    a.awaits(2, Path::Relay(cluster.callee(1).name));
+    let blame = || a.network.peers()[2].door_error.clone().unwrap_or_default();
+    eventually("the address to be blamed", || blame().contains("CONNECT to that address"));
+    assert!(proxy.cut() > 0);
+    [&a, &doors[0]].into_iter().for_each(Node::forget_events);
+    exchange([(0, &a), (1, &doors[0])]);
+}
+
+#[test]
+fn a_new_password_is_fetched_from_a_proxy_that_answers_401() {
+    let cluster = Cluster::new();
+    let proxy = Middlebox::start(&cluster.host(), None);
+    proxy.set(Habits { login: Some(LOGIN), says_401: true, ..Habits::default() });
+    let login = Arc::new(Mutex::new("anna:wrong"));
+    let (a, b) = (cluster.with(0, through(&proxy, &login)), cluster.with(1, cluster.door(1)));
+    let error = || a.network.peers()[1].door_error.clone().unwrap_or_default();
+    eventually("the refusal", || error().contains("answered 401"));
+    *login.lock().unwrap() = "anna:hush";
+    exchange([(0, &a), (1, &b)]);
+}
+
+#[test]
+fn a_tunnel_opens_on_a_path_with_round_trips_of_seven_seconds() {
+    let cluster = Cluster::new();
+    let slow = Middlebox::start(&cluster.host(), Some(cluster.socket(1)));
+    slow.set(Habits { delay: Duration::from_millis(3500), ..Habits::default() });
+    let mut membership = cluster.member(0);
+    membership.addresses[1] = slow.address.to_string();
+    let _door = cluster.with(1, cluster.door(1));
+    let config = Config { access: outbound(), ..cluster.config(0) };
+    let node = start(membership, config, Conditions::default());
+    eventually("a parked tunnel", || node.network.port().access().doors == Some(1));
+}
+
+#[test]
+fn a_filer_that_reads_slowly_gets_the_whole_answer_through_a_gateway() {
+    let cluster = Cluster::new();
+    let (inside, filers) = (cluster.spare(0), cluster.spare(1));
+    let cards = vec![cluster.identities[0].roster.cards()[0].clone()];
+    let config = GatewayConfig { cards, listen: cluster.socket(0), inside, filers: Some(filers) };
+    let _gateway = Gateway::start(config).unwrap();
+    let (visitors, mut visits) = tokio::sync::mpsc::channel(1);
+    let _node = cluster.with(0, Access { visitors: Some(visitors), ..behind(&[inside]) });
+    let mut filer = TcpStream::connect(filers).unwrap();
+    let (mut connection, _) = visits.blocking_recv().unwrap();
+    // The answer fills every buffer on the way, and the listener is then done.
+    let listener = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let len = listener.block_on(async move {
+        let (mut len, patience) = (0, Duration::from_secs(1));
+        while let Ok(written) = tokio::time::timeout(patience, connection.write(&[7; 4096])).await {
+            len += written.unwrap();
+        }
+        len
+    });
+    // What the filer says meanwhile draws a reset from a node that has not waited.
+    let mut answer = Vec::new();
+    while answer.len() < len && filer.write_all(b" ").is_ok() {
+        thread::sleep(Duration::from_millis(250));
+        drop((&filer).take(len as u64 / 100).read_to_end(&mut answer));
+    }
+    drop(filer.read_to_end(&mut answer));
+    assert_eq!(answer.len(), len);
+}
+
+#[test]
+fn a_members_name_is_followed_to_loopback_only_if_the_settings_or_the_own_address_allow_it() {
+    let cluster = Cluster::at("127.0.0.1", 4);
+    let name = format!("localhost:{}", cluster.socket(1).port());
+    // It dials nobody, so any link is the other end's doing.
+    let mut membership = cluster.member(1);
+    membership.addresses[0] = NO_ADDRESS.into();
+    let config = Config { access: cluster.door(1), ..cluster.config(1) };
+    let _callee = start(membership, config, Conditions::default());
+    // So many further members have an address, which is on loopback.
+    let dialling = |own: &str, trusted: &[String], others: usize| {
+        let mut membership = cluster.member(0);
+        (membership.addresses[0], membership.addresses[1]) = (own.into(), name.clone());
+        membership.addresses[2 + others..].fill(NO_ADDRESS.into());
+        let access = Access { trusted: trusted.into(), ..Access::default() };
+        start(membership, Config { access, ..cluster.config(0) }, Conditions::default())
+    };
+    let node = dialling(NO_ADDRESS, &[], 0);
+    eventually("a refusal on both paths", || {
+        let peer = node.network.peers().remove(1);
+        assert_eq!(peer.path, None);
+        let causes = [peer.last_error.map(|error| error.to_string()), peer.door_error];
+        causes.iter().all(|cause| cause.as_ref().is_some_and(|it| it.contains("[addresses]")))
+    });
+    node.close();
+    let listed = [name.clone()];
+    for (own, trusted, others) in
+        [(NO_ADDRESS, &listed[..], 0), (&cluster.addresses[0], &[], 0), (NO_ADDRESS, &[], 1)]
+    {
+        let node = dialling(own, trusted, others);
+        node.awaits(1, Path::Udp);
+        node.close();
+    }
+}
+
+#[test]
+fn a_relay_that_is_far_slower_than_a_tunnel_that_keeps_up_is_given_up() {
+    let cluster = Cluster::new();
+    let [a, _b] = [0, 1].map(|party| cluster.with(party, outbound()));
+    // It relays at 125 kB/s, which is well above the floor for any relay.
+    let narrow = Config { access: cluster.door(2), mbit_s: 4, ..cluster.config(2) };
+    let slow = start(cluster.member(2), narrow, Conditions::default());
+    a.awaits(1, Path::Relay(cluster.callee(2).name));
+    let fast = cluster.with(3, cluster.door(3));
+    a.awaits(3, Path::Tcp);
+    eventually("both doors", || a.network.port().access().doors == Some(2));
+    for (party, node) in [(2, &slow), (3, &fast)] {
+        a.sends(party, 20);
+        node.receives(20);
+    }
+    a.sends(1, 20);
+    a.awaits(1, Path::Relay(cluster.callee(3).name));
 }

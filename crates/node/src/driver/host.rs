@@ -86,6 +86,7 @@ pub(crate) fn port_settings(
         door: network.door(),
         proxy: network.proxy().map(|address| Proxy { address: address.into(), credentials }),
         gateways: config.gateways.clone(),
+        trusted: config.addresses.values().cloned().collect(),
         visitors,
     };
     let Config { listen, mbit_s, mtu, .. } = *config;

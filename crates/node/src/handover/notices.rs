@@ -57,6 +57,7 @@ fn board_of(
 ) -> NoticeBoard {
     let cards = epochs.iter().flat_map(|epoch| &epoch.roster.members);
     NoticeBoard {
+        address: own.roster.cards()[own.me].address.clone(),
         link_key: own.secrets.link_key(),
         readers: cards.map(|card| card.link_key).collect(),
         notice: Box::new(move |roster| {
