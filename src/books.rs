@@ -214,10 +214,9 @@ impl Submit {
         let start = Instant::now();
         let (early, pause) = (Cell::new(None::<(Problem, Instant)>), Cell::new(RESEND[0]));
         let send = |node: &Client| {
-            let resent = match &self.mark {
-                _ if self.taken.get() == Some(revision) => Resent::Same,
-                mark => mark.as_ref().map_or(Resent::No, Mark::read),
-            };
+            let marked = self.mark.as_ref().map_or(Resent::No, Mark::read);
+            let is_same = self.taken.get() == Some(revision);
+            let resent = if is_same { Resent::Same(marked.order()) } else { marked };
             let limit = patience.for_sending(bytes).saturating_sub(start.elapsed());
             let node = node.clone().within(limit).with_revision(revision).resending(resent);
             // The wait for a night or for `recover` may take hours, and a book is large.
@@ -354,7 +353,7 @@ pub fn inconclusive(error: anyhow::Error) -> anyhow::Error {
 }
 
 /// Whether a file has the receipt of a correction of this one's book.
-fn holds_later_receipt(path: &Path, receipt: &Receipt) -> Result<bool> {
+pub fn holds_later_receipt(path: &Path, receipt: &Receipt) -> Result<bool> {
     // A pipe is not read.
     let bytes =
         match fs::metadata(path).and_then(|it| it.is_file().then(|| fs::read(path)).transpose()) {

@@ -679,9 +679,9 @@ def test_a_job_that_began_without_an_order_gets_no_layout_from_the_first(
         return call(alder, token, "POST", path, book("300.00"), Tidewater_Resent=resent)[1]
 
     assert "lost the layout" in again("restarted; order=0")
-    # Without an order it would have approved the night by hand.
+    # An order that has never changed leaves no doubt, whoever approved the night.
     alder.ok("approve", series.night, "--proposed-by", "birch", "--revision", 2, "--yes")
-    assert "lost the layout" in again("true")
+    assert '"net":"300.00"' in again("true")
     assert '"net":"300.00"' in again("restarted; order=1")
 
 

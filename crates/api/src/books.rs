@@ -225,32 +225,46 @@ pub enum Resent {
     /// The node may have taken one from an earlier try of the job, whose file may have been another. This is the
     /// revision that the bank's order had then, if the job knows it.
     Restarted(Option<u64>),
-    /// The node took this very book, in this run.
-    Same,
+    /// The node took this very book, in this run. The revision is as above.
+    Same(Option<u64>),
 }
 
 impl Resent {
-    /// The name of the header that says so.
-    pub const HEADER: &str = "tidewater-resent";
+    const HEADER: &str = "tidewater-resent";
+    /// It goes with `true`, after which a node of version 0.6.0 takes no more words.
+    const ORDER: &str = "tidewater-order";
 
-    /// The header's value, if there is one.
-    pub fn value(self) -> Option<String> {
+    /// The headers that say so.
+    pub fn headers(self) -> Vec<(&'static str, String)> {
+        let says = |value: &str| (Self::HEADER, value.to_owned());
         match self {
-            Self::No => None,
-            Self::Restarted(None) => Some("restarted".into()),
-            Self::Restarted(Some(order)) => Some(format!("restarted; order={order}")),
-            Self::Same => Some("true".into()),
+            Self::No => Vec::new(),
+            Self::Restarted(None) => vec![says("restarted")],
+            Self::Restarted(Some(order)) => vec![says(&format!("restarted; order={order}"))],
+            Self::Same(None) => vec![says("true")],
+            Self::Same(Some(order)) => vec![says("true"), (Self::ORDER, order.to_string())],
         }
     }
 
-    /// What a request with this header, or without one, says.
-    pub fn of(header: Option<&str>) -> Self {
-        match header.and_then(|value| value.strip_prefix("restarted")) {
+    /// What a request with these headers says.
+    pub fn of<'a>(header: impl Fn(&str) -> Option<&'a str>) -> Self {
+        let value = header(Self::HEADER);
+        match value.and_then(|value| value.strip_prefix("restarted")) {
             Some(rest) => {
                 Self::Restarted(rest.split_once("order=").and_then(|it| it.1.parse().ok()))
             }
-            None if header == Some("true") => Self::Same,
+            None if value == Some("true") => {
+                Self::Same(header(Self::ORDER).and_then(|it| it.parse().ok()))
+            }
             None => Self::No,
+        }
+    }
+
+    /// The revision that the bank's order had at the first try, if the job knows it.
+    pub fn order(self) -> Option<u64> {
+        match self {
+            Self::No => None,
+            Self::Restarted(order) | Self::Same(order) => order,
         }
     }
 }

@@ -163,8 +163,8 @@ impl Client {
         let join = if path.contains('?') { '&' } else { '?' };
         let revision = self.revision.map(|it| format!("{join}revision={it}")).unwrap_or_default();
         let mut request = self.request(Method::POST, &format!("{path}{revision}"));
-        if let Some(value) = self.resent.value() {
-            request = request.header(Resent::HEADER, value);
+        for (name, value) in self.resent.headers() {
+            request = request.header(name, value);
         }
         key.into_iter().fold(request, |request, key| request.header("idempotency-key", key))
     }

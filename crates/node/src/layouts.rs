@@ -6,7 +6,7 @@
 use crate::{
     api::{Code, Problem},
     hub::{Hub, NodeView},
-    standing::{BETWEEN_LAYOUTS, Standing},
+    standing::{BETWEEN_LAYOUTS, Standing, former::FormerLayouts},
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Revision};
@@ -142,6 +142,13 @@ pub(crate) fn is_approved_by_hand(view: &NodeView, session: &str) -> bool {
     approval.is_some_and(|approval| approval.revision != Revision::BY_ORDER)
 }
 
+/// Whether the bank may have taken back a session's book, by leaving its approval. No restore hides that.
+pub(crate) fn may_have_been_taken_back(view: &NodeView, session: &str) -> bool {
+    let approval = view.engine.decisions.latest(&Subject::Approval(session.to_owned()));
+    // An amendment's serial is 1.
+    approval.is_some_and(|it| it.ended || it.revision != Revision::BY_ORDER && it.serial > 1)
+}
+
 /// A restored node's ledger may be as old as its orders, so it knows none until it has caught up.
 pub(crate) fn check_orders_are_known(view: &NodeView, session: &str) -> Result<(), Problem> {
     match view.engine.active || NightName::of(session).date.is_none() {
@@ -161,17 +168,68 @@ fn prefix_of(view: &NodeView, session: &str) -> Option<String> {
     prefixes.filter(|prefix| date_in(session, prefix).is_some()).max_by_key(String::len)
 }
 
+/// Which of an order's layouts reads a session's books.
+pub(crate) fn for_night<'a>(
+    view: &NodeView,
+    order: &'a Standing,
+    session: &str,
+) -> Option<&'a str> {
+    let declared = view.plans.get(session).map(|(_, plan)| plan.declarations());
+    order.layouts().min_by_key(|text| declared.is_some_and(|it| !fits(text, it)))
+}
+
+/// The bank's last order for a session's series.
+pub(crate) struct Series<'a> {
+    session: &'a str,
+    prefix: String,
+    /// An upgrade's order has none until the ledger has taken it.
+    decision: Option<Decision>,
+    /// Its document, if this disk has that.
+    pub order: Option<Arc<Standing>>,
+}
+
+impl<'a> Series<'a> {
+    pub fn of(view: &NodeView, session: &'a str) -> Option<Self> {
+        let prefix = prefix_of(view, session)?;
+        let decision = view.decision_on(&prefix);
+        let order = match decision {
+            Some(it) => document(view, it).cloned(),
+            None => view.given_orders().remove(&prefix),
+        };
+        Some(Self { session, prefix, decision, order })
+    }
+
+    pub fn former_layouts(&self) -> FormerLayouts {
+        let imported = Decision::start(Revision::IMPORTED, Value::Nothing);
+        FormerLayouts::of(self.decision.unwrap_or(imported), self.order.as_deref())
+    }
+
+    /// Holds a book back while a new layout is on its way to the ledger. A lost disk would leave no trace of that one.
+    pub fn check_layout_is_confirmed(&self, view: &NodeView) -> Result<(), Problem> {
+        let logged = view.engine.decisions.logged(&Subject::Order(self.prefix.clone()));
+        let layout = |it| document(view, it).and_then(|order| for_night(view, order, self.session));
+        match logged.filter(|it| it.has_stood()).zip(self.decision) {
+            Some((logged, latest)) if layout(logged) != layout(latest) => Err(Problem::new(
+                Code::NotYet,
+                "a quorum has yet to record the order's new layout; wait, or give --layout with the book",
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The document that a decision on an order names, also if it has ended.
+pub(crate) fn document(view: &NodeView, decision: Decision) -> Option<&Arc<Standing>> {
+    view.orders.documents.get(&decision.value.digest()?)
+}
+
 /// The present layout of a session's series. A session of no series needs none.
 pub(crate) fn of_series(view: &NodeView, session: &str) -> Result<Option<Layout>, Problem> {
     check_orders_are_known(view, session)?;
-    let Some(prefix) = prefix_of(view, session) else { return Ok(None) };
-    let order = match view.decision_on(&prefix) {
-        Some(it) => it.value.digest().and_then(|it| view.orders.documents.get(&it)).cloned(),
-        None => view.given_orders().remove(&prefix),
+    let Some(Series { prefix, decision, order, .. }) = Series::of(view, session) else {
+        return Ok(None);
     };
-    let declared = view.plans.get(session).map(|(_, plan)| plan.declarations());
-    let is_unfit = |text: &&str| declared.is_some_and(|it| !fits(text, it));
-    let (code, cause) = match order.as_ref().map(|order| order.layouts().min_by_key(is_unfit)) {
+    let (code, cause) = match order.as_ref().map(|order| for_night(view, order, session)) {
         Some(Some(text)) => return Ok(Some(Layout::parse(NAME, text)?)),
         Some(None) => (
             Code::Invalid,
@@ -179,7 +237,7 @@ pub(crate) fn of_series(view: &NodeView, session: &str) -> Result<Option<Layout>
              to `schedule set --layout`, or with the book",
         ),
         // It has no record any more.
-        None if view.decision_on(&prefix).is_some_and(|it| it.ended) => {
+        None if decision.is_some_and(|it| it.ended) => {
             (Code::Invalid, "its order is cleared. Give --layout with the book")
         }
         None => (

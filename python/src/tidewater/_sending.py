@@ -27,14 +27,19 @@ class Sending:
     @contextmanager
     def attempt(self, ask_order: Callable[[], int]) -> Iterator[dict[str, str]]:
         """The headers for one try."""
+        # It is read only once, since another run may remove it at any time.
+        saved = None
+        with suppress(FileNotFoundError):
+            saved = self.mark.read_bytes() if self.mark else None
+        known = saved.decode() if saved and saved.isdigit() else None
         if self.is_taken:
-            yield self.headers | {"Tidewater-Resent": "true"}
+            since = {"Tidewater-Order": known} if known else {}
+            yield self.headers | {"Tidewater-Resent": "true"} | since
         elif not self.mark:
             yield self.headers
-        elif self.mark.exists():
-            saved = self.mark.read_bytes()
-            since = f"; order={saved.decode()}" if saved.isdigit() else ""
-            yield self.headers | {"Tidewater-Resent": f"restarted{since}"}
+        elif saved is not None:
+            words = f"restarted; order={known}" if known else "restarted"
+            yield self.headers | {"Tidewater-Resent": words}
         else:
             order = None
             with suppress(RefusedError, InvalidError):

@@ -29,7 +29,7 @@ pub(crate) struct OwnBooks {
     pub(super) engine: protocol::OwnBooks,
     submissions: Vec<Submission>,
     is_sure: bool,
-    has_records: bool,
+    pub(super) has_records: bool,
 }
 
 impl OwnBooks {
@@ -90,6 +90,11 @@ impl OwnBooks {
         } else {
             Err(view.missing(name))
         }
+    }
+
+    /// The revision of the book that counts, if that is known.
+    pub fn counted_revision(&self) -> Option<Revision> {
+        self.engine.counted.as_ref()?.revision
     }
 
     fn receipted(&self) -> Option<Submission> {

@@ -22,7 +22,7 @@ mod verdict;
 pub(crate) use self::{
     called_off::{cancellers, check_may_still_open, check_not_called_off},
     filing::submit,
-    layout::{Earlier, choose_layout},
+    layout::{Choice, Purpose, choose_layout},
     listing::{OwnBooks, abandoned},
     record::{BookReading, BookRecord, BookRecords, ReadWith, SetAside},
 };

@@ -73,6 +73,7 @@ impl Hub {
         let mut view = NodeView {
             results: archive.summaries(unix_ms())?.into(),
             fates: archive.transact(fates)?.into(),
+            started: Some(std::time::Instant::now()),
             ..NodeView::default()
         };
         let documents = archive.transact(store::all)?;

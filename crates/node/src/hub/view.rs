@@ -27,6 +27,8 @@ const FROZEN: Duration = Duration::from_secs(20);
 pub(crate) struct NodeView {
     /// The roster in service, except during a switch.
     pub service: Option<Arc<Service>>,
+    /// When this process opened the folder.
+    pub started: Option<Instant>,
     pub engine: Arc<Status>,
     /// When the engine published that.
     pub published: Option<Instant>,

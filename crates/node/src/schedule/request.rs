@@ -98,7 +98,8 @@ impl JobSource {
             check_names_left(view.engine.decisions.all())?;
         }
         let current = current.map(Arc::as_ref);
-        let new = order.clone().set_at(now_ms, current);
+        let new =
+            order.clone().set_at(now_ms, current).noting_former_layouts(revision, view, now_ms);
         let mut new = match (self, objection) {
             (Self::Request, _) => new,
             _ if current.is_some_and(|it| {

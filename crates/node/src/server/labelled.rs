@@ -10,7 +10,13 @@ use super::{
     description::FileBytes,
     results::{JSON, require_own_rows, sign_private, table_as_csv},
 };
-use crate::{api::*, books::Earlier, hub::Hub, loaded::Loaded, results};
+use crate::{
+    api::*,
+    books::{OwnBooks, Purpose},
+    hub::Hub,
+    loaded::Loaded,
+    results,
+};
 use axum::{
     extract::{Path, Query, State},
     http::HeaderMap,
@@ -35,7 +41,8 @@ async fn render(
     if !terms.plan.declarations().has_rows_by_key() {
         return Err(no_rows());
     }
-    let occasion = (&*summary.name, Earlier::default(), None);
+    let counted = OwnBooks::of(hub, &summary.name).await.ok().and_then(|it| it.counted_revision());
+    let occasion = (&*summary.name, counted.map_or(Purpose::Check, Purpose::Compare), None);
     let list = read(hub, occasion, terms, options, &headers, body).await?.book.keys;
     let list = list.ok_or_else(no_rows)?;
     // `latest` may have moved on, so the result is the one that the book was read for.

@@ -2,6 +2,7 @@
 
 mod calendar;
 mod deposit;
+pub(crate) mod former;
 pub(crate) mod publishing;
 pub(crate) mod store;
 
@@ -215,7 +216,8 @@ impl Standing {
 
     /// The order's layout, and then any that it keeps for nights under its earlier terms.
     pub fn layouts(&self) -> impl Iterator<Item = &str> {
-        self.layout.iter().flat_map(|all| all.split(BETWEEN_LAYOUTS))
+        let entries = self.layout.iter().flat_map(|all| all.split(BETWEEN_LAYOUTS));
+        entries.filter(|entry| !entry.starts_with(former::NOTE))
     }
 
     fn calendar(&self) -> Calendar {

@@ -7,7 +7,7 @@ use super::{
 use crate::{
     api::*,
     authorization,
-    books::{self, BookReading, Earlier, OwnBooks},
+    books::{self, BookReading, OwnBooks, Purpose},
     hub::{Hub, blocking},
     layouts, results,
     server::{description::FileBytes, wire::Numbered},
@@ -36,7 +36,7 @@ pub(crate) async fn check(
 ) -> Result<Json<BookCheck>, Problem> {
     let terms = reading_terms(&hub, &name).await?;
     let Read { book, .. } =
-        read(&hub, (&name, Earlier::default(), None), terms, options, &headers, body).await?;
+        read(&hub, (&name, Purpose::Check, None), terms, options, &headers, body).await?;
     Ok(Json(BookCheck::of(&book)))
 }
 
@@ -73,7 +73,8 @@ pub(crate) struct MeantFor {
         ("Tidewater-Resent" = Option<String>, Header,
         description = "`true` if a job sends again by itself a book that the node had taken. It keeps its layout. \
             `restarted` if the node may have taken this revision from an earlier try of the job, or `restarted; order=N` \
-            with the revision that the order had then.")),
+            with the revision that the order had then."),
+        ("Tidewater-Order" = Option<u64>, Header, description = "That revision, beside `Tidewater-Resent: true`.")),
     request_body(content((inline(FileBytes) = "application/octet-stream"), (Book = "application/json"))),
     responses((status = OK, body = Submitted, description = "It is on disk. Its receipt comes later.")))]
 pub(crate) async fn submit(
@@ -101,10 +102,10 @@ pub(crate) async fn submit(
         return Err(Refusal::OtherTerms(session).into());
     }
     let needs_roster = terms.plan.declarations().has_input_by_member();
-    let resent = Resent::of(headers.get(Resent::HEADER).and_then(|value| value.to_str().ok()));
+    let resent = Resent::of(|name| headers.get(name)?.to_str().ok());
     // New terms withdraw a book, so this is asked after the terms are known.
-    let earlier = OwnBooks::of(&hub, &session).await?.earlier(revision, resent);
-    let read = read(&hub, (&session, earlier, key), terms, options, &headers, body).await;
+    let purpose = Purpose::of(&hub, &session, revision, resent).await?;
+    let read = read(&hub, (&session, purpose, key), terms, options, &headers, body).await;
     let Read { book, is_bare, layout, request } =
         read.map_err(|refusal| before.weigh_unread(&hub.view(), revision, refusal))?;
     // They go by position, and only their sender knows for which terms it put them in order.

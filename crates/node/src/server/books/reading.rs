@@ -3,7 +3,7 @@
 use super::options::{Pairs, upload, with_header};
 use crate::{
     api::*,
-    books::{self, BookReading, Earlier, ReadWith, choose_layout},
+    books::{self, BookReading, Choice, Purpose, ReadWith, choose_layout},
     hub::{Hub, parsing},
     results,
     server::bodies::measure,
@@ -28,7 +28,7 @@ pub(crate) struct Read {
 /// Parses and checks a book, on a thread of its own.
 pub(crate) async fn read(
     hub: &Arc<Hub>,
-    (name, earlier, key): (&str, Earlier, Option<[u8; 16]>),
+    (name, purpose, key): (&str, Purpose, Option<[u8; 16]>),
     ReadingTerms { plan, banks, proposal, roster }: ReadingTerms,
     options: Pairs,
     headers: &HeaderMap,
@@ -51,25 +51,32 @@ pub(crate) async fn read(
         };
         let is_bare = matches!(given, Given::Figures(_));
         let is_laid_out = |file: &Source| file.reading.layout.is_some();
-        let (layout, is_orders) = match (layout, &given) {
-            (Some(own), _) => (Some(own), false),
-            (None, Given::Files(files)) if files.iter().all(is_laid_out) => (None, false),
+        let (choice, is_orders) = match (layout, &given) {
+            (Some(own), _) => (Choice::only(Some(own)), false),
+            (None, Given::Files(files)) if files.iter().all(is_laid_out) => {
+                (Choice::only(None), false)
+            }
             (None, _) => {
                 let terms = (proposal, plan.declarations());
                 let records = results::book_records(&hub, &session)?;
-                (choose_layout(&view, &session, terms, &records, (earlier, request))?, true)
+                (choose_layout(&view, &session, terms, &records, (purpose, request))?, true)
             }
         };
+        let layout = &choice.layout;
         let book = match given {
             Given::Files(mut files) => {
                 files.iter_mut().for_each(|file| file.reading.unusual |= stated.unusual);
-                let occasion = Occasion {
-                    session: Some(&session),
-                    roster,
-                    layout: layout.as_ref(),
-                    was_filed,
+                let read = |files, layout: Option<&Layout>| {
+                    let occasion = Occasion { session: Some(&session), roster, layout, was_filed };
+                    read_book_for(&plan, &banks, files, occasion)
                 };
-                read_book_for(&plan, &banks, files, occasion)?
+                let again = if choice.has_rivals() { files.clone() } else { Vec::new() };
+                let book = read(files, layout.as_ref())
+                    .map_err(|refusal| choice.doubt().unwrap_or(refusal.into()))?;
+                choice.check(|rival| {
+                    Some(read(again.clone(), rival).ok()?.figures == book.figures)
+                })?;
+                book
             }
             Given::Figures(figures) => {
                 let refuse = |cause| Problem::invalid(format_args!("the program, {cause}"));

@@ -1,0 +1,156 @@
+"""No book is read with a layout that its sender may not have meant, whatever a disk has lost."""
+
+import time
+
+import pytest
+from codes import INVALID, TIMEOUT, UNAVAILABLE
+from consortium import PATIENCE, Consortium, Node, each, order, soon, start
+from steps import HOUR, call, secret_of
+from test_layouts import USUAL, ReplacedLayout
+from test_night import Job, both
+from test_recovery import key_of, recover, wipe
+
+
+def file_unheard(series: ReplacedLayout) -> None:
+    """Alder takes the book while no other bank runs, and then loses its disk."""
+    alder, *others = series.nodes
+    assert soon(lambda: alder.session(series.night), PATIENCE)
+    each(Node.kill, others)
+    assert "net -300.00" in alder.ok("submit", series.night, series.book, "--no-wait")
+    alder.kill()
+    start(others)
+    wipe(alder)
+
+
+def is_in_doubt(series: ReplacedLayout, *options: object) -> bool:
+    done = series.alder.answer("submit", series.night, series.book, "--no-wait", *options)
+    return done.returncode == INVALID and "--layout" in done.stderr
+
+
+def approve_by_hand(series: ReplacedLayout, revision: int) -> None:
+    terms = ["--proposed-by", "alder", "--revision", revision, "--yes"]
+    series.alder.ok("approve", series.night, *terms)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old", "unrecovered", "lost twice"])
+def test_a_repeat_of_which_nothing_is_left_gets_no_newer_layout(
+    consortium: Consortium, disk: str
+) -> None:
+    series = ReplacedLayout(consortium)
+    alder = series.alder
+    if disk == "old":
+        key_of(alder)
+        alder.back_up()
+        start([alder])
+    file_unheard(series)
+    if disk != "unrecovered":
+        recover(alder)
+    alder.ok(*series.tomorrow, "--revision", 2)
+    if disk == "lost twice":
+        wipe(alder)
+        recover(alder)
+    assert is_in_doubt(series)
+    # The lost book may as well have been a correction.
+    assert is_in_doubt(series, "--revision", 2)
+    named = ["--layout", consortium.root / "S.txt", "--no-wait"]
+    assert "net -300.00" in alder.ok("submit", series.night, series.book, *named)
+
+
+def test_layouts_that_read_a_book_alike_leave_no_doubt(consortium: Consortium) -> None:
+    series = ReplacedLayout(consortium)
+    file_unheard(series)
+    recover(series.alder)
+    wider = consortium.write(
+        "wider.txt", (consortium.root / "S.txt").read_text().replace("99", "98")
+    )
+    again = [wider if word == consortium.root / "S.txt" else word for word in series.today]
+    series.alder.ok(*again, "--revision", 2)
+    assert "net -300.00" in series.alder.ok("submit", series.night, series.book, "--no-wait")
+
+
+def test_a_new_export_is_read_with_the_new_layout_after_a_restart(consortium: Consortium) -> None:
+    series = ReplacedLayout(consortium)
+    series.alder.kill()
+    start([series.alder])
+    plain = consortium.write("plain.txt", USUAL)
+    again = [plain if word == consortium.root / "S.txt" else word for word in series.today]
+    series.alder.ok(*again, "--revision", 2)
+    book = consortium.book("300.00")
+    assert "net 300.00" in series.alder.ok("submit", series.night, book, "--no-wait")
+
+
+def test_a_layout_that_was_taken_back_stays_so_after_a_lost_disk(consortium: Consortium) -> None:
+    series = ReplacedLayout(consortium)
+    alder, submit = series.alder, ["submit", series.night, series.book, "--no-wait"]
+    assert "net -300.00" in alder.ok(*submit, "--key", "ab" * 16)
+    cutoff = alder.session(series.night)["cutoff"]["at"]
+    alder.ok("cancel", series.night)
+    alder.ok(*series.tomorrow, "--revision", 2)
+    when = ["--cutoff", time.strftime("%FT%TZ", time.gmtime(cutoff))]
+    alder.ok("approve", series.night, *consortium.clearing, *when, "--revision", 2, "--yes")
+    series.undergo("disk")
+    assert "net 300.00" in alder.ok(*submit, "--key", "ab" * 16)
+
+
+def test_a_book_that_only_a_backup_calls_withdrawn_gets_no_newer_layout(
+    consortium: Consortium,
+) -> None:
+    series = ReplacedLayout(consortium)
+    alder = series.alder
+    alder.ok("submit", series.night, series.book, "--no-wait", "--key", "ab" * 16)
+    key_of(alder)
+    alder.back_up()
+    start([alder])
+    approve_by_hand(series, 1)
+    alder.ok(*series.tomorrow, "--revision", 2)
+    series.undergo("disk")
+    assert is_in_doubt(series, "--key", "ab" * 16)
+
+
+def test_a_layout_that_no_quorum_has_recorded_reads_no_book(consortium: Consortium) -> None:
+    series = ReplacedLayout(consortium)
+    alder, *others = series.nodes
+    assert soon(lambda: alder.session(series.night), PATIENCE)
+    each(Node.kill, others)
+    assert alder.run(*series.tomorrow, "--revision", 2, "--timeout", 1).returncode == TIMEOUT
+    held = alder.run("submit", series.night, series.book, "--no-wait")
+    assert (held.returncode, "yet to record" in held.stderr) == (UNAVAILABLE, True), held
+
+
+@both
+def test_a_running_job_whose_order_never_changed_outlasts_a_lost_disk(
+    consortium: Consortium, client: str
+) -> None:
+    alder, *others = consortium.found()
+    cutoff = time.time() + HOUR
+    night = time.strftime("night-%F", time.gmtime(cutoff))
+    dated = [*order("night", cutoff, 120), *consortium.clearing, "--revision", 2030010101]
+    each(lambda node: node.ok(*dated), [alder, *others])
+    alder.ok("watch", night, "--until", "open")
+    each(Node.kill, others)
+    job = Job(client, alder, consortium.book("300.00"), "--session", night)
+    try:
+        assert soon(lambda: "no receipt yet" in alder.run("receipt", night).stderr, PATIENCE)
+        alder.kill()
+        start(others)
+        wipe(alder)
+        recover(alder)
+        has_receipt = (job.out / "receipt.json").exists
+        assert soon(lambda: has_receipt() or job.process.poll() is not None, PATIENCE)
+        assert job.process.poll() is None, job.process.communicate()
+    finally:
+        job.process.kill()
+        job.process.communicate()
+
+
+def test_a_try_that_got_no_answer_is_not_held_against_an_order_with_the_same_layout(
+    consortium: Consortium,
+) -> None:
+    series = ReplacedLayout(consortium)
+    alder, path = series.alder, f"/v1/sessions/{series.night}/submissions"
+    assert soon(lambda: alder.session(series.night), PATIENCE)
+    alder.ok(*series.today, "--revision", 2)
+    resent = "restarted; order=1"
+    text = series.book.read_text()
+    _, answer = call(alder, secret_of(alder), "POST", path, text, Tidewater_Resent=resent)
+    assert '"net":"-300.00"' in answer
