@@ -22,7 +22,9 @@ FIRST, SECOND = "night-2030-01-01", "night-2030-01-02"
 class Market:
     """Four members with listeners, a secretariat and three filers that know only alder's."""
 
-    def __init__(self, consortium: Consortium, monkeypatch: pytest.MonkeyPatch) -> None:
+    def __init__(
+        self, consortium: Consortium, monkeypatch: pytest.MonkeyPatch, *more: object
+    ) -> None:
         self.consortium, self.nodes = consortium, consortium.found()
         self.listeners = [consortium.free_address() for _ in self.nodes]
         for node, listener in zip(self.nodes, self.listeners, strict=True):
@@ -32,6 +34,7 @@ class Market:
         self.via = ["--via", f"http://{self.listeners[0]}"]
         roster = ["--roster", self.nodes[0].json("status")["roster"]]
         pins = [*roster, "--prefix", "night-", "--layout", LAYOUT, *self.via]
+        pins += ["--concentrated-above", 100]
         self.funds = [consortium.adopt(f"fund-{number}") for number in range(3)]
         self.rows = [
             fund.ok("filer", "init", fund.folder.name, *pins).splitlines()[-1]
@@ -42,7 +45,7 @@ class Market:
         when = ["--cutoff", "21:00 America/New_York", "--lead-minutes", 1440]
         when += ["--holidays-file", consortium.write("holidays.txt", "2030-01-03\n")]
         terms = ["--publisher", card, "--filer-report", "alerts", *consortium.currency]
-        terms += ["--concentrated-above", 100]
+        terms += ["--concentrated-above", 100, *more]
         everyone(self.nodes, "schedule", "set", "night", *when, *terms, "--layout", LAYOUT, "--yes")
 
     def publish(self, revision: int, filers: int, *via: object) -> None:
@@ -109,7 +112,7 @@ def test_a_filers_night_is_one_command_with_no_name_or_address(
     consortium.file(FIRST, [alder])
     market.sec.ok("publisher", "status", "night", *market.via)
     assert market.missing() == {"banks": ["birch", "cedar", "dogwood"], "filers": ["fund-1"]}
-    # A filer keeps to the floor of its first night, or to those that it has named.
+    # A filer keeps to the floors that it has named.
     assert (keen.folder / "floors.txt").read_text() == "100.00\n"
     idle.ok("filer", "allow", "--concentrated-above", "none", "--concentrated-above", 101)
     refused = idle.run(*market.job(idle, "111.00"))

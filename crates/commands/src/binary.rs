@@ -13,6 +13,7 @@ use std::{
 };
 use tidewater_api::Planned;
 use tidewater_base::Manifest;
+use tidewater_filer::Filer;
 use tidewater_folder::{
     Folder,
     release::{self, Unusable},
@@ -47,10 +48,8 @@ pub fn choose() -> Result<()> {
         && arguments.iter().any(|word| word == "join" || is_waiting(word))
         && bank.config_path().exists()
         && !bank.roster_path().exists();
-    // Release 6 has no daily job for filers, so it could never follow the switch for one.
-    let is_job = |words: &[OsString; 2]| *words == ["filer", "night"];
     if is_joining
-        || wanted < own && arguments.array_windows().any(is_job)
+        || wanted < own && is_beyond_release_6(&arguments, &folder)
         || arguments.array_windows().any(is_for_any_folder)
         || !MARKS.iter().any(|mark| folder.join(mark).exists())
     {
@@ -68,6 +67,15 @@ pub fn choose() -> Result<()> {
         Some(chosen) => Err(run(chosen, arguments)),
         None => Ok(()),
     }
+}
+
+/// Whether a filer's command needs what release 6 lacks: the daily job, which has to follow the switch, or floors.
+fn is_beyond_release_6(arguments: &[OsString], folder: &Path) -> bool {
+    let is = |verb| arguments.array_windows().any(|words| *words == ["filer", verb]);
+    let names_floor = |word: &OsString| word.as_bytes().starts_with(b"--concentrated-above");
+    is("night")
+        || is("allow") && arguments.iter().any(names_floor)
+        || is("submit") && Filer::open(folder).is_ok_and(|it| it.check_floorless().is_err())
 }
 
 /// Replaces this process with a release's binary, or says why not. No such failure exits with 2, after

@@ -2,17 +2,17 @@
 //!
 //! No floor reveals only less than another. Without one, the flag shows which groups are held. With one, it
 //! shows whether some position is above that amount, so a floor that moved from night to night would find a
-//! lone holder's figure. A filer therefore agrees to each.
+//! lone holder's figure. A filer therefore agrees to each. No night settles one for it, since a folder that is put back
+//! from a backup would then take a second.
 
-use super::{Filer, FilingError, Night};
+use super::{Filer, FilingError, Night, Pins};
 use std::path::PathBuf;
 use tidewater_folder::{Error, files::exists};
-use tidewater_program::library::{ClearingText, Disclosure, Floor};
+use tidewater_program::library::{ClearingText, Disclosure, Floor, clearing_source_with_filers};
 use tidewater_tables::{Readers, save};
 
 impl Filer {
-    /// Allows these floors, in place of any before. With an empty list, its first book settles the floor. A
-    /// folder that has never been told allows only nights with no floor.
+    /// Allows these floors, in place of any before. A folder from before floors allows only nights with none.
     pub fn allow_floors(&self, floors: &[Floor]) -> Result<(), Error> {
         let path = self.floors_path();
         let text = String::from_iter(floors.iter().map(|floor| format!("{floor}\n")));
@@ -21,9 +21,25 @@ impl Filer {
 
     /// Refuses a night with another floor.
     pub(super) fn check_floor(&self, night: &Night) -> Result<(), FilingError> {
-        let Some(floor) = floor_of(night) else { return Ok(()) };
-        let allowed = self.floors()?;
-        if allowed.is_empty() || allowed.contains(&floor) {
+        floor_of(night).map_or(Ok(()), |floor| self.check(night.name(), floor))
+    }
+
+    /// Refuses the nights of the release before this one, unless it may file without a floor. That release has none,
+    /// and does not know the list.
+    pub fn check_floorless(&self) -> Result<(), FilingError> {
+        let pinned = self.pins()?.programs;
+        let is_pinned = |level| {
+            let sources = [false, true].map(|limit| clearing_source_with_filers(level, limit));
+            sources.iter().any(|source| pinned.contains(&Pins::program(source)))
+        };
+        match [Disclosure::Alerts, Disclosure::Groups].into_iter().any(is_pinned) {
+            true => self.check("a night of the members' release", Floor::None),
+            false => Ok(()),
+        }
+    }
+
+    fn check(&self, night: &str, floor: Floor) -> Result<(), FilingError> {
+        if self.floors()?.contains(&floor) {
             return Ok(());
         }
         let shows = match floor {
@@ -33,18 +49,9 @@ impl Filer {
             }
         };
         Err(FilingError::Untrusted(format!(
-            "{} {shows}. This filer has agreed to another floor, so the book was not sent. If you \
-             agree, run `tidewater filer allow --concentrated-above {floor}`",
-            night.name()
+            "{night} {shows}. This filer has not agreed to that, so the book was not sent. If you \
+             agree, run `tidewater filer allow --concentrated-above {floor}`, and back up the folder again"
         )))
-    }
-
-    /// Keeps to this night's floor from now on, unless the filer has one.
-    pub(super) fn settle_floor(&self, night: &Night) -> Result<(), Error> {
-        match floor_of(night) {
-            Some(floor) if self.floors()?.is_empty() => self.allow_floors(&[floor]),
-            _ => Ok(()),
-        }
     }
 
     fn floors(&self) -> Result<Vec<Floor>, Error> {

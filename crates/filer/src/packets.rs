@@ -80,7 +80,6 @@ impl<'a> Packets<'a> {
         }
         night.check_release()?;
         filer.check_allowed(night)?;
-        filer.settle_floor(night)?;
         // That one may have come to nothing, but the filer has said that it is the newer book.
         if let Some(revision) = self.outranked_by() {
             let message = format!(

@@ -6,6 +6,7 @@ import json
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from decimal import Decimal
 from pathlib import Path
 from typing import Any, Unpack
 
@@ -16,6 +17,7 @@ from ._tables import Table
 from ._values import Result, Totals, read_rows, read_table, read_totals
 
 Via = str | Sequence[str] | None
+Floor = str | int | Decimal
 
 
 @dataclass(frozen=True)
@@ -79,6 +81,11 @@ def _urls(via: Via) -> list[str]:
     return [via] if isinstance(via, str) else list(via or ())
 
 
+def _floors(given: Floor | Sequence[Floor] | None) -> list[str]:
+    floors = [given] if isinstance(given, str | int | Decimal) else given or []
+    return [f"{floor:f}" if isinstance(floor, Decimal) else str(floor) for floor in floors]
+
+
 def _book(
     tables: tuple[Data, ...], reading: BookReading, rejects: StrPath | None = None
 ) -> dict[str, Any]:
@@ -109,6 +116,7 @@ class Filer(_Outsider):
         disclose: str | None = None,
         program: StrPath | None = None,
         keep: str | None = None,
+        concentrated_above: Floor | None = None,
         via: Via = None,
     ) -> str:
         """Makes the folder, and returns the filer's key for the register.
@@ -117,15 +125,25 @@ class Filer(_Outsider):
         """
         pins = {"roster": roster, "prefix": prefix, "disclose": disclose, "program": program}
         saved = {"layout": layout, "keep": keep, "via": _urls(via)}
-        return str(cls(folder)._run("filer init", name, **saved, **pins)["key"])
+        floor = _floors(concentrated_above)
+        made = cls(folder)._run("filer init", name, concentrated_above=floor, **saved, **pins)
+        return str(made["key"])
 
-    def allow(self, readers: StrPath | None = None, *, keep: str | None = None) -> None:
+    def allow(
+        self,
+        readers: StrPath | None = None,
+        *,
+        keep: str | None = None,
+        concentrated_above: Floor | Sequence[Floor] | None = None,
+    ) -> None:
         """Names the readers that may get more than the public result, by their list.
 
         `keep` is the longest that a night may be kept, such as `7d` or `none`. That allows every
-        query in that time, and its readers.
+        query in that time, and its readers. `concentrated_above` is the floor, `"none"`, or a list
+        of those.
         """
-        self._run("filer allow", readers=readers, keep=keep)
+        floors = _floors(concentrated_above)
+        self._run("filer allow", readers=readers, keep=keep, concentrated_above=floors)
 
     def terms(
         self,

@@ -63,7 +63,7 @@ pub struct FilerInit {
     /// File only for the clearing job at this level: alerts, groups or cells
     #[arg(long, value_name = "LEVEL", default_value_t, conflicts_with = "program")]
     disclose: Disclosure,
-    /// File only with this floor under `concentrated`, or with none [default: that of its first night]
+    /// File only with this floor under `concentrated`, which the consortium names [default: none]
     #[arg(long, value_name = "AMOUNT", conflicts_with = "program")]
     concentrated_above: Option<Floor>,
     /// File only for this program instead
@@ -141,7 +141,8 @@ impl FilerInit {
         self.via.iter().try_for_each(|url| Carrier::new(url, None).map(drop))?;
         let filer = Filer::create(context.folder().path(), &pins)?;
         let in_program = self.program.as_ref().and_then(|_| ClearingText::of_source(&sources[0]));
-        filer.allow_floors(self.concentrated_above.or(in_program.map(|it| it.floor)).as_slice())?;
+        let floor = self.concentrated_above.or(in_program.map(|it| it.floor));
+        filer.allow_floors(&[floor.unwrap_or(Floor::None)])?;
         filer.remember_listeners(&self.via)?;
         binary::claim(context.folder().path())?;
         if let Some(layout) = layout {

@@ -48,9 +48,10 @@ impl Via {
                 });
                 let night = found.map_err(|cause| match cause {
                     // The release before has no daily job, and would not know the command.
-                    FilingError::Ahead if !self.is_job => {
-                        binary::go_back(filer.path()).unwrap_or_else(|| classify(cause))
-                    }
+                    FilingError::Ahead if !self.is_job => match filer.check_floorless() {
+                        Ok(()) => binary::go_back(filer.path()).unwrap_or_else(|| classify(cause)),
+                        Err(refusal) => classify(refusal),
+                    },
                     _ => follow_or_classify(filer, cause),
                 });
                 let night = night?;
