@@ -1,17 +1,18 @@
 //! The daily job.
 //!
-//! It keeps no state of its own but a key, and a [mark](crate::mark) until the result. Each step asks the node where
-//! things stand, and a book is known again by its revision and that key.
+//! It keeps no state of its own but a key, [its night](crate::daily), and a [mark](crate::mark) until the result. Each
+//! step asks the node where things stand, and a book is known again by its revision and that key.
 //! So it may be stopped and run again at any point.
 
 use crate::{
     book::{self, BookArgs},
     books::{self, Submit},
     context::{Context, Patience, pretty, write_file, write_json},
+    daily::{Diary, OutFolder, Today, digest_of},
     failure::Kind,
     mark::Mark,
     report::{self, SHOWN_ROWS},
-    result_folder::{self, RECEIPT, REPORT, REPORT_ROWS},
+    result_folder::{self, Part, RECEIPT, REPORT, REPORT_ROWS},
     results::{self, ResultReader, code_of},
 };
 use anyhow::{Context as _, Result};
@@ -26,7 +27,7 @@ use std::{
 };
 use tidewater_base::{Digest, Revision, fresh_entropy};
 use tidewater_node::api::{
-    BookGoal, Code, Contribution, NextStep, Phase, Progress, Report, Selection, Warning,
+    BookGoal, Code, Contribution, NextStep, Phase, Progress, Report, Selection, Tonight, Warning,
     WarningKind, parse_key, word,
 };
 use tidewater_protocol::Receipt;
@@ -69,69 +70,45 @@ impl Night {
         let start = Instant::now();
         // A book that has yet to arrive must not leave the last night in the folder.
         let files = book.open();
-        let tonight = || {
-            context
-                .insist(&patience, |node| node.tonight(&prefix, start.elapsed()))
-                .map(|it| it.name)
+        let digest = files.as_deref().ok().map(digest_of);
+        let diary = Diary { folder: &out, prefix: &prefix, revision, book: digest };
+        let today = |ago| {
+            let Tonight { name, now_unix_s } =
+                context.insist(&patience, |node| node.tonight(&prefix, ago + start.elapsed()))?;
+            Ok(Today {
+                night: name,
+                unix_s: now_unix_s.unwrap_or_else(|| tidewater_clock::unix().as_secs()),
+            })
         };
-        let name = session.map_or_else(tonight, Ok)?;
-        result_folder::replace(&out, &name, &[])?;
+        let name = session.map_or_else(|| diary.night(today), Ok)?;
+        let make_way = |folder: &Path, name: &str, _| result_folder::replace(folder, name, &[]);
+        let folder = OutFolder::claim(out.clone(), &name, make_way)?;
         let files = files?;
         let key = key(&out).with_context(|| format!("cannot use {}", out.join(KEY).display()))?;
         let mark = Mark::new(&out, &name, revision);
         let submit = Submit::unattended(name.clone(), book, revision, key, mark.clone());
-        let mut job = Job {
+        let job = Job {
             context,
-            name,
-            out,
+            name: name.clone(),
+            out: folder,
             files,
             revision,
             submit,
             mark,
-            patience,
-            start,
+            patience: patience.since(start),
+            start: Instant::now(),
             receipt: None,
         };
-        let outcome = job.count();
-        if outcome.as_ref().is_err_and(|error| Kind::of(error) != Kind::Refused || !job.is_sealed())
-        {
-            return outcome.map(drop);
-        }
-        let (totals, report) = match (outcome, job.save()) {
-            (Ok(totals), report) => {
-                let counted = format!("revision {revision} of the book for {} counted", job.name);
-                (totals, report.context(counted).map_err(books::inconclusive)?)
-            }
-            (Err(error), Ok(_)) => {
-                let out = job.out.display();
-                return Err(error.context(format!("the night's result is saved in {out}")));
-            }
-            (Err(error), Err(_)) => return Err(error),
-        };
-        let Job { name, out, receipt, .. } = job;
-        // Another night's job may have taken it away meanwhile.
-        receipt.map(|it| write_json(&out.join(RECEIPT), &it)).transpose()?;
-        if report.contribution != Contribution::Counted {
-            return Err(Kind::Refused.because(format!("{name}: {}", report.notes[0])));
-        }
-        let text = format!(
-            "{}Revision {revision} of the book for {name} counted. Its files are in {}.\n\n{}",
-            book::describe(&totals),
-            out.display(),
-            report::describe(&report)
-        );
-        let Report { warnings, tally, .. } = report;
-        let summary = json!({
-            "session": name, "revision": revision, "totals": totals, "warnings": warnings, "tally": tally,
-        });
-        context.print(&summary, text)
+        let outcome = job.run();
+        diary.end(&name, &outcome);
+        outcome
     }
 }
 
 struct Job<'a> {
     context: &'a Context,
     name: String,
-    out: PathBuf,
+    out: OutFolder,
     files: Vec<Source>,
     revision: Revision,
     submit: Submit,
@@ -144,6 +121,42 @@ struct Job<'a> {
 }
 
 impl Job<'_> {
+    fn run(mut self) -> Result<()> {
+        let (revision, outcome) = (self.revision, self.count());
+        if outcome
+            .as_ref()
+            .is_err_and(|error| Kind::of(error) != Kind::Refused || !self.is_sealed())
+        {
+            return outcome.map(drop);
+        }
+        let (saved, Self { context, name, out, .. }) = (self.save(outcome.is_ok()), &self);
+        let (totals, report) = match (outcome, saved) {
+            (Ok(totals), report) => {
+                let counted = format!("revision {revision} of the book for {name} counted");
+                (totals, report.context(counted).map_err(books::inconclusive)?)
+            }
+            (Err(error), Ok(_)) if out.is_held() => {
+                let out = out.path().display();
+                return Err(error.context(format!("the night's result is saved in {out}")));
+            }
+            (Err(error), _) => return Err(error),
+        };
+        if report.contribution != Contribution::Counted {
+            return Err(Kind::Refused.because(format!("{name}: {}", report.notes[0])));
+        }
+        let text = format!(
+            "{}Revision {revision} of the book for {name} counted. {}\n\n{}",
+            book::describe(&totals),
+            out.describe(),
+            report::describe(&report)
+        );
+        let Report { warnings, tally, .. } = report;
+        let summary = json!({
+            "session": name, "revision": revision, "totals": totals, "warnings": warnings, "tally": tally,
+        });
+        context.print(&summary, text)
+    }
+
     fn left(&self) -> Patience {
         self.patience.since(self.start)
     }
@@ -154,12 +167,16 @@ impl Job<'_> {
             self.submit.patience = self.left();
             let (submitted, own) =
                 self.submit.file(self.context, &self.files, self.revision, true)?;
-            match (&own.receipt, own.later) {
-                (Some(receipt), None) => write_json(&self.out.join(RECEIPT), receipt)?,
+            self.out.write(|out| match (&own.receipt, own.later) {
+                (Some(receipt), None)
+                    if !books::holds_later_receipt(&out.join(RECEIPT), receipt)? =>
+                {
+                    write_json(&out.join(RECEIPT), receipt)
+                }
                 // The certificate stands for it.
-                (None, None) => result_folder::remove_earlier_receipt(&self.out, own.revision)?,
-                (_, Some(_)) => {}
-            }
+                (None, None) => result_folder::remove_earlier_receipt(out, own.revision),
+                _ => Ok(()),
+            })?;
             let verdict =
                 self.submit.follow(self.context, &submitted, BookGoal::Result, &self.left())?;
             if verdict.next != NextStep::Resend {
@@ -187,43 +204,61 @@ impl Job<'_> {
     }
 
     /// Saves the result and the report, and gives the report's first rows.
-    fn save(&self) -> Result<Report> {
+    fn save(&self, has_counted: bool) -> Result<Report> {
         let (name, patience) = (&self.name, self.left());
         let reader = ResultReader { context: self.context, patience: Some(&patience) };
         reader.find(name)?;
         self.mark.remove();
-        let save = |book| results::save(&reader, name, &self.out, book);
+        let write = |parts: &[Part]| {
+            self.out.write(|out| result_folder::replace(out, name, parts)).map(drop)
+        };
+        let save = |book| results::save(&reader, name, book, write);
         let book = reader.lacks_keys(name).then(|| books::as_book(&self.files));
-        let overview = match save(book.as_ref()) {
-            // A later revision with other keys has counted.
+        let (overview, unlabelled) = match save(book.as_ref()) {
             Err(error) if book.is_some() && code_of(&error) == Some(Code::Invalid) => {
-                eprintln!("WARNING: the rows by secret key have no labels: {error:#}");
-                save(None)?
+                (save(None)?, Some(format!("the rows by secret key have no labels: {error:#}")))
             }
-            saved => saved?,
+            saved => (saved?, None),
         };
         let all = Selection::default();
-        let mut report = reader.ask(|node| node.report(name, &all))?;
-        let saved = serde_json::from_slice(&fs::read(self.out.join(REPORT)).unwrap_or_default());
-        let fuller = saved.ok().filter(|saved| knows_more(saved, &report));
-        let saved_rows = fuller.as_ref().and_then(|_| fs::read(self.out.join(REPORT_ROWS)).ok());
-        let mut news = Vec::new();
-        if let Some(saved) = fuller {
-            news = Vec::from_iter(warnings_beyond(&report, &saved).cloned());
-            report = saved;
-            report.notes.splice(..0, news.iter().map(|warning| warning.text.clone()));
-            report.warnings.splice(..0, news.iter().cloned());
-        }
+        let report = reader.ask(|node| node.report(name, &all))?;
         // A program's own table has the first claim on the name.
-        if overview.has_report && !overview.tables.iter().any(|table| table == "report") {
-            let fresh = reader.ask(|node| node.report_csv(name, &all))?;
-            let rows = saved_rows.map(|saved| with_warnings(&saved, &fresh, &news));
-            write_file(&self.out.join(REPORT_ROWS), &rows.unwrap_or(fresh), Readers::Owner)?;
+        let has_rows = overview.has_report && !overview.tables.iter().any(|it| it == "report");
+        let rows = has_rows.then(|| reader.ask(|node| node.report_csv(name, &all))).transpose()?;
+        let saved = self.out.write(|out| {
+            // Another night's job may have taken it away meanwhile.
+            self.receipt.iter().try_for_each(|it| write_json(&out.join(RECEIPT), it))?;
+            save_report(out, report.clone(), rows)
+        })?;
+        match unlabelled {
+            Some(cause) if has_counted => return Err(Kind::Failed.because(cause)),
+            // A later revision with other keys has counted.
+            Some(cause) => eprintln!("WARNING: {cause}"),
+            None => {}
         }
-        write_file(&self.out.join(REPORT), &pretty(&report)?, Readers::Owner)?;
+        let mut report = saved.unwrap_or(report);
         report.rows.truncate(SHOWN_ROWS);
         Ok(report)
     }
+}
+
+/// Saves a report and its rows, with all that the folder's own says beyond them. It gives what it has saved.
+fn save_report(out: &Path, mut report: Report, fresh_rows: Option<Vec<u8>>) -> Result<Report> {
+    let saved = serde_json::from_slice(&fs::read(out.join(REPORT)).unwrap_or_default());
+    let fuller = saved.ok().filter(|saved| knows_more(saved, &report));
+    let saved_rows = fuller.as_ref().and_then(|_| fs::read(out.join(REPORT_ROWS)).ok());
+    let mut news = Vec::new();
+    if let Some(saved) = fuller {
+        news = Vec::from_iter(warnings_beyond(&report, &saved).cloned());
+        report = saved;
+        report.notes.splice(..0, news.iter().map(|warning| warning.text.clone()));
+        report.warnings.splice(..0, news.iter().cloned());
+    }
+    if let Some(fresh) = fresh_rows {
+        let rows = saved_rows.map(|saved| with_warnings(&saved, &fresh, &news));
+        write_file(&out.join(REPORT_ROWS), &rows.unwrap_or(fresh), Readers::Owner)?;
+    }
+    write_file(&out.join(REPORT), &pretty(&report)?, Readers::Owner).map(|()| report)
 }
 
 /// Whether a saved report of the same night has what the node has since lost with its disk.

@@ -10,10 +10,7 @@ use crate::{
 };
 use anyhow::{Error, Result};
 use clap::Args;
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 use tidewater_node::{
     Client, ClientError,
     api::{
@@ -76,7 +73,9 @@ impl Fetch {
             return write_out(b"\n").map(|()| warn());
         }
         let overview = match &self.out {
-            Some(folder) => save(&reader, name, folder, book)?,
+            Some(folder) => {
+                save(&reader, name, book, |parts| result_folder::replace(folder, name, parts))?
+            }
             None if book.is_some() => {
                 return Err(
                     Kind::Invalid.because("--book labels tables: give --out, --table or --json")
@@ -147,8 +146,8 @@ pub use crate::failure::code_of;
 pub fn save(
     reader: &ResultReader,
     name: &str,
-    folder: &Path,
     book: Option<&Book>,
+    write: impl FnOnce(&[Part]) -> Result<()>,
 ) -> Result<Overview> {
     let is_gone = |error: &Error| matches!(code_of(error), Some(Code::Closed | Code::NotFound));
     let mut parts = Vec::new();
@@ -184,7 +183,7 @@ pub fn save(
         }
     }
     add(CERTIFICATE, certificate, Readers::Usual);
-    result_folder::replace(folder, name, &parts)?;
+    write(&parts)?;
     if let Some(error) = padded {
         return Err(error.context("all is saved but the private tables"));
     }

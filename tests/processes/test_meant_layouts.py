@@ -4,7 +4,7 @@ import time
 
 import pytest
 from codes import INVALID, TIMEOUT, UNAVAILABLE
-from consortium import PATIENCE, Consortium, Node, each, order, soon, start
+from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
 from steps import HOUR, call, secret_of
 from test_layouts import USUAL, ReplacedLayout
 from test_night import Job, both
@@ -83,10 +83,9 @@ def test_a_layout_that_was_taken_back_stays_so_after_a_lost_disk(consortium: Con
     series = ReplacedLayout(consortium)
     alder, submit = series.alder, ["submit", series.night, series.book, "--no-wait"]
     assert "net -300.00" in alder.ok(*submit, "--key", "ab" * 16)
-    cutoff = alder.session(series.night)["cutoff"]["at"]
     alder.ok("cancel", series.night)
     alder.ok(*series.tomorrow, "--revision", 2)
-    when = ["--cutoff", time.strftime("%FT%TZ", time.gmtime(cutoff))]
+    when = ["--cutoff", utc("%FT%TZ", time.time() + HOUR)]
     alder.ok("approve", series.night, *consortium.clearing, *when, "--revision", 2, "--yes")
     series.undergo("disk")
     assert "net 300.00" in alder.ok(*submit, "--key", "ab" * 16)
@@ -123,7 +122,7 @@ def test_a_running_job_whose_order_never_changed_outlasts_a_lost_disk(
 ) -> None:
     alder, *others = consortium.found()
     cutoff = time.time() + HOUR
-    night = time.strftime("night-%F", time.gmtime(cutoff))
+    night = utc("night-%F", cutoff)
     dated = [*order("night", cutoff, 120), *consortium.clearing, "--revision", 2030010101]
     each(lambda node: node.ok(*dated), [alder, *others])
     alder.ok("watch", night, "--until", "open")

@@ -66,7 +66,8 @@ class Job:
         return self
 
     def files(self) -> str:
-        return " ".join(sorted(path.name for path in self.out.iterdir()))
+        """Their names, but for the two that say which night the folder is for."""
+        return " ".join(sorted({path.name for path in self.out.iterdir()} - {".job", ".session"}))
 
     def saved(self, name: str) -> dict:
         return json.loads((self.out / name).read_text())
@@ -204,7 +205,7 @@ def test_a_job_that_fails_leaves_no_other_nights_files(consortium: Consortium, c
 
     consortium.open("tuesday", nodes)
     Job(client, alder, consortium.book("1.234"), "--session", "tuesday").ends(2)
-    assert sorted(path.name for path in out.iterdir()) == [".key", "mine.txt"]
+    assert {path.name for path in out.iterdir()} - {".job", ".session"} == {".key", "mine.txt"}
     job = Job(client, alder, book, "--session", "tuesday")
     job.awaits_the_result()
     each(lambda node: node.ok("cancel", "tuesday"), others)

@@ -99,4 +99,6 @@ pub struct Schedule {
 pub struct Tonight {
     /// Its name.
     pub name: String,
+    /// The present time, on which t+1 members' clocks agree. A node of version 0.6.0 leaves it out.
+    pub now_unix_s: Option<u64>,
 }

@@ -6,6 +6,7 @@ pub mod binary;
 pub mod book;
 mod chain;
 pub mod context;
+pub mod daily;
 pub mod failure;
 mod filer;
 pub mod holidays;

@@ -8,7 +8,7 @@ use tidewater_api::Evidence;
 use tidewater_base::Revision;
 use tidewater_program::{ArrayDeclaration, Output, declarations};
 use tidewater_protocol::Receipt;
-use tidewater_tables::{Readers, tabulate};
+use tidewater_tables::{Readers, lacks_keys, tabulate};
 
 /// The certificate's file in a result's folder.
 pub const CERTIFICATE: &str = "certificate.json";
@@ -42,7 +42,27 @@ pub fn replace(folder: &Path, session: &str, parts: &[Part]) -> Result<()> {
             remove(folder, &name)?;
         }
     }
-    parts.iter().try_for_each(|it| write_file(&folder.join(&it.name), &it.bytes, it.readers))
+    let keeps_private = has_labels_beyond(folder, parts);
+    let mut parts = parts.iter().filter(|it| !keeps_private || it.readers != Readers::Owner);
+    parts.try_for_each(|it| write_file(&folder.join(&it.name), &it.bytes, it.readers))
+}
+
+/// Whether the folder has the same result, with secret keys that these private tables lack. Only the book that
+/// counted gives those.
+fn has_labels_beyond(folder: &Path, parts: &[Part]) -> bool {
+    let statement =
+        |bytes: &[u8]| Some(serde_json::from_slice::<Value>(bytes).ok()?["statement"].take());
+    let saved = |part: &Part| fs::read(folder.join(&part.name)).ok();
+    let is_labelled_there = |it: &Part| {
+        it.readers == Readers::Owner
+            && lacks_keys(&it.bytes)
+            && saved(it).is_some_and(|saved| !lacks_keys(&saved))
+    };
+    let is_same = |it: &Part| {
+        it.name == CERTIFICATE
+            && saved(it).is_some_and(|own| statement(&own) == statement(&it.bytes))
+    };
+    parts.iter().any(is_labelled_there) && parts.iter().any(is_same)
 }
 
 /// Readies a folder for files that name no session, and removes those of that `kind` which they do not replace.

@@ -47,6 +47,11 @@ impl Pins {
         Digest::of("tidewater 1 pinned program", &plain)
     }
 
+    /// The prefix of the members' standing orders for its nights.
+    pub fn series(&self) -> String {
+        self.prefix.strip_suffix('-').unwrap_or(&self.prefix).into()
+    }
+
     /// Whether a night may have this name.
     pub(super) fn allows(&self, session: &str) -> bool {
         is_plain_name(session) && session.starts_with(&self.prefix)

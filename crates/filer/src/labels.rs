@@ -19,6 +19,15 @@ impl Filer {
         if exists(&path)? { Ok(()) } else { write_key(&path, &Secrets::from_seed(fresh_entropy())) }
     }
 
+    /// What stands for a book's digest in the folder. Like a label, it takes the second secret to test a guess at it.
+    pub fn conceal(&self, book: Digest) -> Result<Digest, Error> {
+        let path = self.path().join(FILE);
+        // A folder without that secret makes a new one only when it first sends a book.
+        let secret = exists(&path)?.then(|| read_key(&path)).transpose()?;
+        let secret = secret.as_ref().unwrap_or(self.secrets());
+        Ok(Digest(secret.derive("tidewater 1 filer's book in a diary", &book)))
+    }
+
     /// The label of these figures under this revision.
     pub(super) fn label(
         &self,

@@ -41,7 +41,7 @@ pub use outsider::{Heard, Outsider, Role};
 pub use publisher::Publisher;
 pub use reader::{Fetched, Reader, ReaderProof, Readout};
 pub use setbacks::{RESPITE, SILENCE};
-pub use tonight::Vigil;
+pub use tonight::{Began, Vigil};
 pub use wishes::{Stage, Wishes};
 
 use tidewater_base::Revision;

@@ -78,8 +78,8 @@ impl<'a> Packets<'a> {
         if night.form().roster().id() != filer.pins()?.roster {
             return Err(FilingError::HandedOver);
         }
-        night.check_release()?;
         filer.check_allowed(night)?;
+        night.check_release()?;
         // That one may have come to nothing, but the filer has said that it is the newer book.
         if let Some(revision) = self.outranked_by() {
             let message = format!(

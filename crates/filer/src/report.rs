@@ -1,12 +1,12 @@
 //! Fetching a night's report. Nothing here sees the book, so no request can depend on it.
 
 use super::{
-    Accepted, Carrier, Filer, FilingError, Heard, Night, Wishes, find::unproven,
+    Accepted, Carrier, Evidence, Filer, FilingError, Heard, Night, Wishes, find::unproven,
     folder::read_if_there,
 };
 use tidewater_api::filing::State;
 use tidewater_base::{Digest, Secrets, codec};
-use tidewater_program::{Output, Status};
+use tidewater_program::{Output, Status, reviews::reviewed_filers};
 use tidewater_protocol::filers::{Reported, SeatProof};
 
 const REPORT: &str = "report.bin";
@@ -15,6 +15,16 @@ const REPORT: &str = "report.bin";
 type Report = (Night, Accepted, Vec<Output>);
 
 impl Filer {
+    /// Whether a night's signed terms give this filer a report on the book that counted. They give none to a filer
+    /// that the publisher has added since the banks' last review.
+    pub fn is_owed_report(&self, name: &str, counted: &Accepted) -> bool {
+        let Evidence::Root(proof) = &counted.evidence else { return false };
+        let night = self.night_if_kept(name).ok().flatten();
+        let reviewed = night.and_then(|night| reviewed_filers(night.plan().job()));
+        let seat = proof.leaf.as_ref().map(|leaf| leaf.position as usize);
+        proof.root.statement.report.is_some() && seat.zip(reviewed).is_none_or(|(at, all)| at < all)
+    }
+
     /// The report of a night in which this filer counted, from its folder or else from a listener.
     pub fn report(
         &self,

@@ -18,6 +18,34 @@ const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 /// How often a pause looks at the timeout.
 const TICK: Duration = Duration::from_millis(250);
 
+/// A day's change reaches every listener well within this time.
+const DISPUTE: Duration = Duration::from_secs(15);
+/// How wrong a clock may be that the listeners still accept.
+const SKEW: Duration = Duration::from_secs(5 * 60);
+
+/// When a daily job began.
+#[derive(Clone, Copy)]
+pub struct Began {
+    /// What the host's clock showed when this run did. No member has checked that.
+    pub unix: Duration,
+    /// The same moment on the monotonic clock.
+    pub instant: Instant,
+    /// How long before that the job's first run began.
+    pub ago: Duration,
+}
+
+impl Began {
+    /// The earliest and the latest second that it may have been, if members have accepted the time `now`.
+    ///
+    /// The monotonic clock gives the latest. It stands still while the host sleeps, so an earlier reading of the
+    /// host's clock may be right too.
+    fn bounds(self, now: Duration, slack: Duration) -> [u64; 2] {
+        let latest = now.saturating_sub(self.instant.elapsed());
+        let bounds = [latest.min(self.unix).saturating_sub(slack), latest + slack];
+        bounds.map(|bound| bound.saturating_sub(self.ago).as_secs())
+    }
+}
+
 /// The newest fresh bulletin of each member that some listener has shown.
 #[derive(Default)]
 struct Word(BTreeMap<String, Bulletin>);
@@ -37,8 +65,18 @@ impl Word {
         self.0.retain(|bank, _| roster.cards().iter().any(|card| card.name == *bank));
     }
 
-    /// The name of a series' night on the day of `unix_s`, or why it has none. There is no verdict while too
-    /// few members agree.
+    /// Whether more members than can lie were on another day than this time's when they last spoke.
+    fn disputes(&self, committee: Committee, prefix: &str, now_s: u64) -> bool {
+        let mark = Bulletin::mark(prefix);
+        let differs = |own: &&Bulletin| {
+            let today = own.series.get(&mark).and_then(|it| day_of(it, own.issued_unix_ms / 1000));
+            today.is_some_and(|day| !(day.starts_unix_s..day.ends_unix_s).contains(&now_s))
+        };
+        self.0.values().filter(differs).count() > committee.t()
+    }
+
+    /// The name of a series' night on the day of a job's start, which lies within these bounds, or why it has none.
+    /// There is no verdict while too few members agree.
     ///
     /// An honest member may have another time zone or a holiday of its own, and t liars could side with it. So
     /// more than 2t members must not dispute the date, and as many must agree that it has no night.
@@ -46,7 +84,7 @@ impl Word {
         &self,
         committee: Committee,
         prefix: &str,
-        unix_s: u64,
+        [earliest_s, unix_s]: [u64; 2],
     ) -> Option<Result<String, FilingError>> {
         let mark = Bulletin::mark(prefix);
         let orders = Vec::from_iter(self.0.values().filter_map(|own| own.series.get(&mark)));
@@ -56,8 +94,20 @@ impl Word {
                  with --session"
             ))));
         }
-        let is_today = |day: &&SeriesDay| (day.starts_unix_s..day.ends_unix_s).contains(&unix_s);
-        let todays = Vec::from_iter(orders.iter().filter_map(|days| days.iter().find(is_today)));
+        let has_passed =
+            |days: &&&Vec<SeriesDay>| days.len() > 1 && earliest_s < days[0].starts_unix_s;
+        if orders.iter().filter(has_passed).count() > committee.t() {
+            return Some(Err(FilingError::Refused(
+                "the day on which this job began has passed, by this host's clock, so nothing was sent".into(),
+            )));
+        }
+        let todays = Vec::from_iter(orders.iter().filter_map(|days| day_of(days, unix_s)));
+        if todays.iter().filter(|day| earliest_s < day.starts_unix_s).count() > committee.t() {
+            return Some(Err(FilingError::Invalid(
+                "this host's clock leaves in doubt on which day this job began, so nothing was sent; name \
+                 the night with --session".into(),
+            )));
+        }
         let mut camps = BTreeMap::new();
         for day in &todays {
             *camps.entry((&day.date, &day.nights)).or_insert(0) += 1;
@@ -84,19 +134,31 @@ impl Word {
     }
 }
 
+fn day_of(days: &[SeriesDay], unix_s: u64) -> Option<&SeriesDay> {
+    days.iter().find(|day| (day.starts_unix_s..day.ends_unix_s).contains(&unix_s))
+}
+
 impl Filer {
     /// The name of the night of the day on which a job `began`, in the series' time zone. The folder also
     /// learns the members' listeners.
     pub fn tonight(
         &self,
         via: &[Carrier],
-        began: Duration,
+        began: Began,
         wishes: Wishes,
     ) -> Result<String, FilingError> {
-        let pinned = self.pins()?.prefix;
-        let prefix = pinned.strip_suffix('-').unwrap_or(&pinned);
+        let prefix = &self.pins()?.series();
+        let (mut disputed_since, mut slack) = (None, Duration::ZERO);
         self.read_bulletins(via, (true, wishes), |word, committee| {
-            word.night(committee, prefix, began.as_secs())
+            // Fresh bulletins show that this clock is now nearly right. Around midnight that is not enough.
+            let now = tidewater_clock::unix();
+            if word.disputes(committee, prefix, now.as_secs()) {
+                if disputed_since.get_or_insert_with(Instant::now).elapsed() > DISPUTE {
+                    slack = SKEW;
+                }
+                return None;
+            }
+            word.night(committee, prefix, began.bounds(now, slack))
         })?
     }
 
@@ -112,7 +174,7 @@ impl Filer {
         &self,
         via: &[Carrier],
         how: (bool, Wishes),
-        verdict: impl Fn(&Word, Committee) -> Option<T>,
+        mut verdict: impl FnMut(&Word, Committee) -> Option<T>,
     ) -> Result<T, FilingError> {
         let mut word = Word::default();
         let ask = |carrier: &Carrier, own: &Secrets| parse(&carrier.get(own, "/v1/bulletins")?);
@@ -221,7 +283,7 @@ mod tests {
             });
         let (mut word, roster) = (Word::default(), &members[0].roster);
         word.hear(roster, signed.collect(), NOW);
-        let night = word.night(roster.committee(), "n", NOW.as_secs())?;
+        let night = word.night(roster.committee(), "n", [NOW.as_secs(); 2])?;
         Some(night.unwrap_or_else(|cause| cause.to_string()))
     }
 

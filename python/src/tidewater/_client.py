@@ -7,7 +7,7 @@ import math
 import time
 import uuid
 import warnings
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import date, datetime
 from decimal import Decimal
@@ -660,14 +660,17 @@ class Client(Control):
         abandoned or discarded, or whose private tables need a key that is gone, it saves what there
         is, and then raises `RefusedError`. The `book` is as for `result`.
         """
-        self._save_result(session, folder, _labelling(book, more, reading))
+        write = partial(replace_result, Path(folder))
+        self._save_result(session, _labelling(book, more, reading), write)
 
-    def _save_result(self, session: str, folder: StrPath, book: Json | None) -> None:
+    def _save_result(
+        self, session: str, book: Json | None, write: Callable[[str, list[Part]], None]
+    ) -> None:
         try:
             result = self._line.ask("GET", _session(session)).get("delivered")
         except RefusedError as refusal:
             if refusal.code == "closed":
-                replace_result(Path(folder), session, [])
+                write(session, [])
             raise
         name = result["name"] if result else session
 
@@ -682,7 +685,7 @@ class Client(Control):
             if not result or refusal.code not in ("closed", "not-found"):
                 raise
             evidence = [part("evidence.json", "evidence")] if result["abandoned"] else []
-            replace_result(Path(folder), name, [*evidence, certificate])
+            write(name, [*evidence, certificate])
             code = "abandoned" if result["abandoned"] else refusal.code
             message = f"the certificate is saved, but there are no tables: {refusal}"
             raise RefusedError(code, message) from None
@@ -698,7 +701,7 @@ class Client(Control):
         parts.append(part("evidence.json", "evidence"))
         for table in tables:
             parts.append(part(f"{table}.csv", f"tables/{quote(table)}", private=table in private))
-        replace_result(Path(folder), name, [*parts, certificate])
+        write(name, [*parts, certificate])
         if padded:
             raise RefusedError(padded.code, f"all is saved but the private tables: {padded}")
 

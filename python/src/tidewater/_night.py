@@ -17,10 +17,11 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
 
+from ._daily import Diary, OutFolder
 from ._errors import InvalidError, RefusedError, TidewaterError
 from ._files import File
 from ._http import RETRY_S, Line, persist
-from ._saving import StrPath, replace_result, save, sync_folder
+from ._saving import Part, StrPath, lacks_keys, replace_result, save, sync_folder
 from ._sending import Sending
 from ._values import Night, Report, Submission, read_report
 
@@ -61,33 +62,42 @@ class DailyJob:
             self.files = load()
         finally:
             # A book that has yet to arrive must not leave the last night in the folder.
-            name = session or self.tonight(prefix)
-            replace_result(self.out, name, [])
+            diary = Diary(self.out, prefix, self.revision, self.files)
+            name = session or diary.night(lambda ago_s: self.tonight(prefix, ago_s))
+            self.folder = OutFolder(self.out, name)
+        with diary.running(name):
+            return self.see_through(name)
+
+    def see_through(self, name: str) -> Night:
         sending = Sending(_key(self.out), self.out / f".filed-{name}-{self.revision}")
         try:
             submission, receipt = self.count(name, sending)
         except RefusedError as refusal:
             with suppress(RefusedError, TimeoutError, ConnectionError):
                 if self.phase(name) not in ("approving", "open"):
-                    self.save(name, sending)
-                    refusal.add_note(f"The night's result is saved in {self.out}.")
+                    self.save(name, sending, None, has_counted=False)
+                    if self.folder.is_held():
+                        refusal.add_note(f"The night's result is saved in {self.out}.")
             raise
         try:
-            report = self.save(name, sending)
+            report = self.save(name, sending, receipt, has_counted=True)
         except RefusedError as refusal:
             counted = f"revision {self.revision} of the book for {name} counted"
             raise TidewaterError(f"{counted}: {refusal}") from refusal
-        # Another night's job may have taken it away meanwhile.
-        if receipt is not None:
-            save(self.out / "receipt.json", _pretty(receipt), private=False)
+        if not self.folder.is_held():
+            taken = (
+                f"the files of {name} are not in {self.out}, which another night's job has taken"
+            )
+            warnings.warn(taken, stacklevel=1)
         if report.contribution != "counted":
             raise RefusedError(report.contribution, f"{name}: {report.notes[0]}")
         return Night(name, submission, report)
 
-    def tonight(self, prefix: str) -> str:
-        def ask(line: Line, _: float) -> str:
-            query = f"{quote(prefix, safe='')}?ago_s={int(time.monotonic() - self.began)}"
-            return str(line.ask("GET", f"/v1/tonight/{query}")["name"])
+    def tonight(self, prefix: str, ago_s: int) -> tuple[str, int]:
+        def ask(line: Line, _: float) -> tuple[str, int]:
+            query = f"{quote(prefix, safe='')}?ago_s={ago_s + int(time.monotonic() - self.began)}"
+            answer = line.ask("GET", f"/v1/tonight/{query}")
+            return answer["name"], answer.get("now_unix_s") or int(time.time())
 
         return self.node._line.insist(ask, self.left())
 
@@ -120,7 +130,8 @@ class DailyJob:
             )
             if verdict["next"] != "resend":
                 filed = node._conclude(name, self.revision, saved, verdict)
-                self.save_receipt(filed, verdict["submission"]["receipt"])
+                receipt = verdict["submission"]["receipt"]
+                self.folder.write(lambda: self.save_receipt(filed, receipt))
                 verdict = node._follow(name, saved, "result", self.left())
             if verdict["next"] == "resend":
                 time.sleep(RETRY_S)
@@ -139,57 +150,78 @@ class DailyJob:
         return persist(attempt, self.left())
 
     def save_receipt(self, filed: Submission, receipt: object) -> None:
-        path = self.out / "receipt.json"
-        if receipt is None:
+        path, saved = self.out / "receipt.json", self.revision
+        with suppress(FileNotFoundError, ValueError, LookupError, TypeError):
+            saved = int(json.loads(path.read_bytes())["statement"]["revision"])
+        if receipt is None and saved < self.revision:
             # The certificate stands for it.
-            with suppress(FileNotFoundError, ValueError, LookupError, TypeError):
-                if json.loads(path.read_bytes())["statement"]["revision"] < self.revision:
-                    path.unlink()
-        elif filed.later is None:
+            path.unlink()
+        elif receipt is not None and filed.later is None and saved <= self.revision:
             save(path, _pretty(receipt), private=False)
 
     def phase(self, name: str) -> str | None:
         running = self.get(f"/v1/sessions/{quote(name, safe='')}").get("running")
         return str(running["phase"]) if running else None
 
-    def save_tables(self, name: str, path: str) -> None:
-        """Rows by secret key get the book's keys, unless a revision with others has counted."""
-        node = self.hurried()
+    def save_tables(self, name: str, path: str) -> str | None:
+        """Rows by secret key get the book's keys. It says why if they cannot."""
+        node, unlabelled = self.hurried(), None
 
-        def lacks_keys(table: str) -> bool:
-            rows = node._line.fetch("GET", f"{path}/tables/{quote(table)}")
-            return b"secret position" in rows.partition(b"\n")[0]
+        def is_unlabelled(table: str) -> bool:
+            return lacks_keys(node._line.fetch("GET", f"{path}/tables/{quote(table)}"))
+
+        def write(own: str, parts: list[Part]) -> None:
+            self.folder.write(lambda: replace_result(self.out, own, parts))
 
         try:
-            if any(map(lacks_keys, node.summary(name)["private_tables"])):
-                book = {"files": [file.as_json() for file in self.files]}
-                return node._save_result(name, self.out, book)
+            if any(map(is_unlabelled, node.summary(name)["private_tables"])):
+                node._save_result(name, {"files": [file.as_json() for file in self.files]}, write)
+                return None
         except InvalidError as error:
-            warnings.warn(f"the rows by secret key have no labels: {error}", stacklevel=1)
+            unlabelled = f"the rows by secret key have no labels: {error}"
         except RefusedError:
             # The night has no such tables, and the saving below says why.
             pass
-        return node.save_result(name, self.out)
+        node._save_result(name, None, write)
+        return unlabelled
 
-    def save(self, name: str, sending: Sending) -> Report:
+    def save(self, name: str, sending: Sending, receipt: object, *, has_counted: bool) -> Report:
         self.node.wait(name, timeout=self.left())
         sending.forget()
         path = f"/v1/results/{quote(name, safe='')}"
-        self.insist(lambda: self.save_tables(name, path))
-        summary, report = self.get(path), self.get(f"{path}/report")
-        fuller, rows, news = _fuller_report(self.out, report), self.out / "report.csv", []
-        if fuller:
-            news = _warnings_beyond(report, fuller)
-            notes = [warning["text"] for warning in news] + fuller["notes"]
-            report = fuller | {"warnings": news + fuller["warnings"], "notes": notes}
+        unlabelled = self.insist(lambda: self.save_tables(name, path))
+        summary, report, rows = self.get(path), self.get(f"{path}/report"), None
         # A program's own table has the first claim on the name.
         if summary["has_report"] and "report" not in summary["tables"]:
-            fresh = self.insist(lambda: self.hurried()._line.fetch("GET", f"{path}/report.csv"))
-            if fuller and rows.exists():
-                fresh = _with_warnings(rows.read_bytes(), fresh, news)
-            save(rows, fresh, private=True)
-        save(self.out / "report.json", _pretty(report), private=True)
+            rows = self.insist(lambda: self.hurried()._line.fetch("GET", f"{path}/report.csv"))
+
+        def write() -> None:
+            # Another night's job may have taken it away meanwhile.
+            if receipt is not None:
+                save(self.out / "receipt.json", _pretty(receipt), private=False)
+            _save_report(self.out, report, rows)
+
+        self.folder.write(write)
+        if unlabelled and has_counted:
+            raise TidewaterError(f"the book for {name} counted: {unlabelled}")
+        if unlabelled:
+            # A later revision with other keys has counted.
+            warnings.warn(unlabelled, stacklevel=1)
         return read_report(report)
+
+
+def _save_report(folder: Path, report: dict[str, Any], rows: bytes | None) -> None:
+    """Saves a report and its rows. It first adds all that the folder's own says beyond them."""
+    fuller, path, news = _fuller_report(folder, report), folder / "report.csv", []
+    if fuller:
+        news = _warnings_beyond(report, fuller)
+        notes = [warning["text"] for warning in news] + fuller["notes"]
+        report |= fuller | {"warnings": news + fuller["warnings"], "notes": notes}
+    if rows is not None:
+        if fuller and path.exists():
+            rows = _with_warnings(path.read_bytes(), rows, news)
+        save(path, rows, private=True)
+    save(folder / "report.json", _pretty(report), private=True)
 
 
 def _fuller_report(folder: Path, fresh: dict[str, Any]) -> dict[str, Any] | None:

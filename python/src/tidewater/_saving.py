@@ -81,8 +81,25 @@ def replace_result(folder: Path, session: str, parts: Sequence[Part]) -> None:
     for name in _files_of_another(folder, session):
         if name not in overwritten and "/" not in name:
             (folder / name).unlink(missing_ok=True)
+    keeps_private = _has_labels_beyond(folder, parts)
     for part in parts:
-        save(folder / part.name, part.content, private=part.private)
+        if not (keeps_private and part.private):
+            save(folder / part.name, part.content, private=part.private)
+
+
+def lacks_keys(table: bytes) -> bool:
+    """Whether a table's CSV has positions in place of its secret keys."""
+    return b"secret position" in table.partition(b"\n")[0]
+
+
+def _has_labels_beyond(folder: Path, parts: Sequence[Part]) -> bool:
+    """Whether the folder has the same result, with secret keys that these private tables lack."""
+    bare = [folder / part.name for part in parts if part.private and lacks_keys(part.content)]
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        saved, new = (folder / parts[-1].name).read_bytes(), parts[-1].content
+        if bare and json.loads(saved)["statement"] == json.loads(new)["statement"]:
+            return any(not lacks_keys(path.read_bytes()) for path in bare)
+    return False
 
 
 def replace_terms(folder: Path, files: dict[str, str]) -> None:

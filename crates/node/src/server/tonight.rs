@@ -71,7 +71,7 @@ pub(super) async fn tonight(
     })?;
     let (date, names) = view.nights_on(order, began_s);
     match &names[..] {
-        [name] => Ok(Json(Tonight { name: name.clone() })),
+        [name] => Ok(Json(Tonight { name: name.clone(), now_unix_s: Some(now_ms / 1000) })),
         [] => Err(Problem::new(
             Code::NotFound,
             format_args!("the order {prefix:?} has no night on {date}, a holiday or a day off"),

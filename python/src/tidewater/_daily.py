@@ -1,0 +1,164 @@
+"""Which night a run of the daily job is for, and the folder for its files.
+
+The files and their rules are those of the command's, which `crates/commands/src/daily` explains.
+"""
+
+import fcntl
+import hashlib
+import json
+import os
+import re
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from ._errors import InvalidError, RefusedError
+from ._files import File
+from ._saving import replace_result, save
+
+HALF_DAY_S = 12 * 3600
+MOST_OF_A_DAY_S = 20 * 3600
+
+
+@contextmanager
+def _lock(folder: Path) -> Iterator[None]:
+    """Makes a folder if need be, and keeps other runs out of it."""
+    folder.mkdir(0o700, parents=True, exist_ok=True)
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        # Some network file systems lock no folders. A job there must still file its book.
+        with suppress(OSError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+class OutFolder:
+    """A folder that holds one night's files, which a run takes from any other night."""
+
+    def __init__(self, path: Path, night: str) -> None:
+        self.path, self.night = path, night
+        with _lock(path):
+            self._take()
+
+    def write(self, step: Callable[[], object]) -> None:
+        """Saves files of this night, unless a later night's job has taken the folder since."""
+        with _lock(self.path):
+            own, other = ((_date(name), name) for name in (self.night, self._holder()))
+            if not own[0] or other <= own:
+                self._take()
+                step()
+
+    def is_held(self) -> bool:
+        return self._holder() == self.night
+
+    def _holder(self) -> str:
+        with suppress(OSError, ValueError):
+            return (self.path / ".session").read_text()
+        return ""
+
+    def _take(self) -> None:
+        replace_result(self.path, self.night, [])
+        if not self.is_held():
+            save(self.path / ".session", self.night.encode(), private=True)
+
+
+def _date(name: str) -> str:
+    found = re.search(r"\d{4}-\d\d-\d\d(?!\d)", name)
+    return found[0] if found else ""
+
+
+class Diary:
+    """Keeps a retry or a correction that comes after midnight out of the next night."""
+
+    def __init__(self, folder: Path, prefix: str, revision: int, files: Sequence[File]) -> None:
+        self.folder, self.prefix, self.revision = folder, prefix, revision
+        each = b"".join(hashlib.sha256(file.content).digest() for file in files)
+        self.book = hashlib.sha256(each).hexdigest() if files else None
+
+    def night(self, ask: Callable[[int], tuple[str, int]]) -> str:
+        """The run's night. `ask` gives that of a job which began so long ago, and the time."""
+        now_s = int(time.time())
+        with self._entries() as entries:
+            book, since_s = entries["searching"] or (None, now_s)
+            ago_s = now_s - since_s if book == self.book else 0
+            ago_s = ago_s if 0 <= ago_s < HALF_DAY_S else 0
+            entries["searching"] = [self.book, now_s - ago_s] if self.book else None
+        try:
+            night, unix_s = ask(ago_s)
+        except (RefusedError, InvalidError) as refusal:
+            with self._entries() as entries:
+                entries["searching"], job = None, entries["last"]
+            # Today has no night that the book could be meant for.
+            is_own = job and job["book"] == self.book and not job["has_ended"]
+            if is_own and isinstance(refusal, RefusedError):
+                return str(job["night"])
+            raise
+        with self._entries() as entries:
+            entries["searching"] = None
+            return self._choose(entries, night, unix_s) if self.book else night
+
+    @contextmanager
+    def running(self, night: str) -> Iterator[None]:
+        """Takes note of how a run for this night ends."""
+        try:
+            yield
+        except (RefusedError, InvalidError):
+            self._end(night)
+            raise
+        self._end(night)
+
+    def _end(self, night: str) -> None:
+        # A note that is not made only makes the next run more careful.
+        with suppress(OSError), self._entries() as entries:
+            job = entries["last"]
+            if job and job["night"] == night and job["revision"] <= self.revision:
+                job["has_ended"] = True
+
+    def _choose(self, entries: dict[str, Any], night: str, unix_s: int) -> str:
+        job, own = entries["last"], {"revision": self.revision, "book": self.book}
+        if job and job["night"] == night:
+            if self.revision >= job["revision"]:
+                job.update(own, has_ended=False)
+            return night
+        if job and job["night"] < night and job["held_up"] in (None, night):
+            earlier, age_s, goes_on = (
+                job["night"],
+                unix_s - job["began_unix_s"],
+                not job["has_ended"],
+            )
+            is_same, is_recent = job["book"] == self.book, age_s < HALF_DAY_S
+            if is_same and is_recent and goes_on:
+                return str(earlier)
+            is_higher = self.revision > job["revision"]
+            may_be_corrected = is_recent or (goes_on and age_s < MOST_OF_A_DAY_S)
+            if (is_recent or goes_on) if is_same else (is_higher and may_be_corrected):
+                job["held_up"] = night
+                raise InvalidError(
+                    f"today's night is {night}, but this may be "
+                    f"{'a retry' if is_same else 'a correction'} of the job for {earlier}, so "
+                    f"nothing was sent. Give `session={earlier!r}` or `session={night!r}`"
+                )
+        begun = {"night": night, "began_unix_s": unix_s, "has_ended": False, "held_up": None}
+        entries["last"] = begun | own
+        return night
+
+    @contextmanager
+    def _entries(self) -> Iterator[dict[str, Any]]:
+        path = self.folder / ".job"
+        with _lock(self.folder):
+            entries: dict[str, Any] = {"last": None, "searching": None}
+            with suppress(OSError, ValueError, TypeError):
+                entries |= json.loads(path.read_bytes())
+            job = entries["last"]
+            if job and not re.match(rf"{re.escape(self.prefix)}-\d{{4}}-", job["night"]):
+                entries["last"] = None
+            before = json.dumps(entries)
+            try:
+                yield entries
+            finally:
+                if (after := json.dumps(entries)) != before:
+                    save(path, after.encode(), private=True)
