@@ -13,7 +13,7 @@ use crate::{
     keys::Keys,
     layout::{Seen, Shape},
     roles::{all_of, check_roles},
-    rows::{Rows, check_cut, check_split, ends_in_quotes},
+    rows::{Fit, Rows, check_cut, check_split, ends_in_quotes},
     secret::Listing,
     sheet::outside::{check_above, check_unread, is_set_apart},
     sheet::{Sheet, Text, check_filters, decode_for, find, find_all, folder_columns},
@@ -161,7 +161,7 @@ fn read(
         let beside = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));
         let mut read = public_places(sheet.text);
         read.extend(beside.flat_map(Sheet::used_places));
-        check_roles(sheet, &read, Some(&|label| keys.has_label(label)))
+        check_roles(sheet, &read, Some(&|label| keys.fit(label)))
     }))?;
     for (file, layout) in files.iter().zip(layouts) {
         let mut own = parts.iter().flatten().filter(|sheet| ptr::eq(sheet.text.source, file));
@@ -187,7 +187,9 @@ fn read(
                 let public = public_places(other);
                 let goes_on = |rows: &Rows| {
                     let has_amount = rows.amounts().any(|at| !public.contains(&at));
-                    axes > 0 && is_entry(rows, keys, axes) && has_amount
+                    axes > 0
+                        && has_amount
+                        && (is_entry(rows, keys, axes) || may_have_a_key(rows, keys))
                 };
                 // Its own header may have the key's columns in other places.
                 let key = &columns(&input.array)[..axes];
@@ -195,7 +197,7 @@ fn read(
                     let is_key = |at| own.places.iter().flatten().any(|place| *place == at);
                     let is_amount = |at| !public.contains(&at) && !is_key(at);
                     check_unread(&own, other, |rows| {
-                        axes > 0 && keys.find(rows).is_some() && rows.amounts().any(is_amount)
+                        axes > 0 && keys.may_name(rows) && rows.amounts().any(is_amount)
                     })?;
                 }
                 if check_unread(sheet, other, goes_on)? {
@@ -220,7 +222,7 @@ fn read(
                 let needed: Vec<_> = beside.flat_map(|own| own.places.concat()).collect();
                 check_split(sheet, &needed, &public_places(sheet.text), shape.code_digits())?;
                 check_cut(sheet)?;
-                check_above(sheet, |rows| may_be_whole_entry(rows, axes, read.rows))?;
+                check_above(sheet, |rows| may_be_whole_entry(rows, keys, axes, read.rows))?;
             }
             if read.rows == 0 {
                 check_nil_return(sheet, keys, read.notices)?;
@@ -351,7 +353,7 @@ fn check_files(files: &[Source], parts: &[Vec<Sheet>], headers: &[Vec<&str>]) ->
 /// lost its line ends has all its rows there, and `capital,1200.50` its only one.
 fn check_nil_return(sheet: &Sheet, keys: &Keys, notices: u64) -> Result<(), Error> {
     let is_name = |field: &str| {
-        let is_label = !field.is_empty() && keys.has_label(field);
+        let is_label = !field.is_empty() && keys.fit(field).is_label();
         !is_label && !field.contains(char::is_control) && is_name(field)
     };
     let is_used = |place| sheet.used_places().any(|used| used == place);
@@ -380,6 +382,22 @@ fn is_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
             && keys.find(rows).is_some())
 }
 
+/// Whether a row has as many fields as a table's, with a number and what may be a secret key among them.
+/// Its columns may be others.
+fn may_have_a_key(rows: &Rows, keys: &Keys) -> bool {
+    let filled = || (0..rows.width()).filter(|at| rows.has_value(*at));
+    let named = rows.sheet.fields.iter().filter(|name| !name.is_empty()).count();
+    let is_key =
+        |at| keys.fit(rows.at(at)) == Fit::Maybe && rows.amounts().any(|other| other != at);
+    let is_in_place = rows.fills_the_header()
+        && rows.is_amount(rows.sheet.places[rows.sheet.places.len() - 1][0]);
+    let is_joined = rows.sheet.secret.is_some_and(|column| rows.sheet.places[column].len() > 1);
+    let has_key =
+        || filled().any(is_key) || (is_joined && filled().count() > rows.amounts().count());
+    rows.sheet.secret.is_some()
+        && ((is_in_place && keys.may_name(rows)) || (filled().count() == named && has_key()))
+}
+
 /// Tells `new/fx,900.00` from an export's detail, such as `Rows,2`.
 fn may_be_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
     let amount = &*rows.number_at(rows.sheet.places[column][0]);
@@ -388,8 +406,14 @@ fn may_be_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
 }
 
 /// Tells `new/fx,900` from a detail that adjoins the header: a date, or the count of the table's rows.
-fn may_be_whole_entry(rows: &Rows, column: usize, count: u64) -> bool {
+/// What may be a secret key need not adjoin it, and its 1 may be a flag.
+fn may_be_whole_entry(rows: &Rows, keys: &Keys, column: usize, count: u64) -> bool {
     let amount = &*rows.number_at(rows.sheet.places[column][0]);
-    let is_detail = amount.parse() == Ok(count) || Moment::of(amount, None).is_some();
-    rows.fills_the_header() && is_number(amount) && !is_detail && !is_set_apart(rows)
+    let may_be_key = keys.may_name(rows);
+    let is_count = amount.parse() == Ok(count) && !(may_be_key && count == 1);
+    let is_detail = is_count || Moment::of(amount, None).is_some();
+    rows.fills_the_header()
+        && is_number(amount)
+        && !is_detail
+        && (may_be_key || !is_set_apart(rows))
 }

@@ -31,6 +31,10 @@ pub(crate) enum FieldKind {
     /// A float, with the place of its format's [`FormatMarks`]. It is spelled with a point, whatever the
     /// file's decimal mark.
     Number(u8),
+    /// Text beside which a format prints more, with the place of its [`FormatMarks`].
+    Affixed(u8),
+    /// A workbook's date, and whether its format shows the day, the month and the year.
+    Date { is_whole: bool },
     /// A stored integer or decimal, spelled likewise.
     Exact,
     /// A number that is shown a hundred times as large as it is stored.
@@ -279,13 +283,17 @@ fn spell(value: &DataRef, format: NumberFormat, out: &mut String) -> Option<Fiel
             if [hour, minute, second] != [0; 3] {
                 append(out, format_args!(" {hour:02}:{minute:02}:{second:02}"));
             }
+            return Some(FieldKind::Date { is_whole: format != NumberFormat::ShortDate });
         }
         DataRef::Error(error) => {
             quote(&error.to_string(), out);
             return Some(FieldKind::Failed);
         }
     }
-    Some(FieldKind::Text)
+    Some(match format {
+        NumberFormat::Marked { place, changes_text: true, .. } => FieldKind::Affixed(place),
+        _ => FieldKind::Text,
+    })
 }
 
 pub(crate) fn append(out: &mut String, text: std::fmt::Arguments) {
@@ -304,14 +312,16 @@ pub(crate) fn quote(text: &str, out: &mut String) {
 
 fn spell_number(number: f64, format: NumberFormat, out: &mut String) -> FieldKind {
     match format {
-        NumberFormat::Padded(digits) if (0.0..SPARSE).contains(&number) && number % 1.0 == 0.0 => {
+        NumberFormat::Marked { digits: digits @ 1.., .. }
+            if (0.0..SPARSE).contains(&number) && number % 1.0 == 0.0 =>
+        {
             append(out, format_args!("{number:0digits$}"))
         }
         _ => spell_float(number, out),
     }
     match format {
         NumberFormat::Percent => FieldKind::Percent,
-        NumberFormat::Marked(marks) => FieldKind::Number(marks),
+        NumberFormat::Marked { place, .. } => FieldKind::Number(place),
         _ => FieldKind::Number(0),
     }
 }

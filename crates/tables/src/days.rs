@@ -164,7 +164,7 @@ impl<'a> Moment<'a> {
     }
 
     /// What follows the clock, if that shows only zeros.
-    fn zone_at_midnight(&self) -> Option<&'a str> {
+    pub fn zone_at_midnight(&self) -> Option<&'a str> {
         let rest = self.time.trim_start_matches(['0', ':', '.']);
         (!rest.starts_with(|c: char| c.is_ascii_digit())).then_some(rest)
     }

@@ -1,5 +1,6 @@
 //! Adds up the rows of one input, from all the files that have it.
 
+mod named;
 mod rollups;
 mod runs;
 mod subtotals;
@@ -26,11 +27,12 @@ use crate::{
 use ethnum::I256;
 use foldhash::quality::RandomState;
 use jiff::civil::Date;
+use named::Named;
 use rollups::Rollups;
 pub(crate) use runs::rarity;
 use std::hash::BuildHasher;
 use subtotals::Marks;
-pub(crate) use subtotals::Sum;
+pub(crate) use subtotals::{Sum, mark};
 use tidewater_program::InputDeclaration;
 use unmarked::Unmarked;
 
@@ -160,6 +162,7 @@ impl<'a, 'k> Entries<'a, 'k> {
         let mut marks = Marks::new(sheet, self.units.len());
         let may_have_sums = !is_vouched && sheet.reading().subtotals != Some(Subtotals::None);
         let mut rollups = Rollups::new(sheet, self.units.len(), may_have_sums);
+        let (open, mut named) = (keys.open_column().filter(|_| may_have_sums), Named::default());
         let mut signs = Signs::default();
         // A file's last line states the totals of that file alone.
         let last = sheet.text.control.iter().map(|it| (it, "its last line"));
@@ -170,11 +173,15 @@ impl<'a, 'k> Entries<'a, 'k> {
         let mut lines = LineCounter::new(&sheet.text.content);
         let mut rows = sheet.rows();
         let (mut count, mut digest, mut net) = (0, 0i128, Some(Unrounded::from(0)));
-        rows.each_among(&|label| keys.has_label(label), |rows| {
-            let is_shifted = || rows.may_have_shifted(&numbers, |it| keys.has_label(it));
+        rows.each_among(&|label| keys.fit(label), |rows| {
+            let is_shifted = || rows.may_have_shifted(&numbers, |it| keys.fit(it).is_label());
             let position = match keys.find(rows) {
                 None if keys.excuses(rows) => None,
                 None if sets_aside && keys.is_new(rows) && (is_vouched || !is_shifted()) => None,
+                // What is wrong with such a row is its amount.
+                None if keys.is_stray(rows) => {
+                    Some(numbers.read_unrounded(rows).and_then(|_| keys.read(rows))?)
+                }
                 None => Some(keys.read(rows)?),
                 found => keys.check_shown(rows).map(|()| found)?,
             };
@@ -192,6 +199,7 @@ impl<'a, 'k> Entries<'a, 'k> {
             if let Some(position) = position {
                 marks.note(rows, position, amount);
                 rollups.note(rows, position, signed, self.entry(position));
+                open.inspect(|column| named.note(rows, *column, signed));
                 if may_have_sums {
                     let is_repeat = self.last_rows[position] != Origin::default();
                     self.unmarked.note(self.sheets, (origin, position, signed), is_repeat);
@@ -218,6 +226,7 @@ impl<'a, 'k> Entries<'a, 'k> {
         let mut ids = Ids::new(sheet);
         marks.check(&mut ids)?;
         rollups.check(&mut ids)?;
+        open.map_or(Ok(()), |column| named.check(sheet, column, &mut ids))?;
         if let Some(sides) = sheet.sides.as_ref().filter(|_| !is_vouched) {
             sides.check_unsigned(sheet, &signs)?;
         }
@@ -313,8 +322,7 @@ impl<'a, 'k> Entries<'a, 'k> {
         self.aside.net += I256::from(amount);
         self.aside.gross += size(amount);
         if let Some(rejects) = rejects {
-            let label =
-                |(at, axis): (usize, &String)| (rejects.column(axis), rows.field(at).into());
+            let label = |(at, axis): (usize, &String)| (rejects.column(axis), rows.spelling(at));
             let labels = array.axes.iter().enumerate().map(label).collect();
             let file = rows.sheet.text.source.name.clone();
             let column = rejects.column(&array.name);

@@ -61,13 +61,27 @@ pub fn to_csv(grid: &dyn Grid) -> Vec<u8> {
 /// it where the spreadsheet splits at semicolons, tabs or line breaks. Parts that already look guarded get one
 /// more, so that no two labels are written alike.
 fn as_text(label: &str) -> Cow<'_, str> {
-    let parts = || label.split_inclusive([';', '\t', '\n', '\r']);
-    let runs = |part: &str| {
-        let bare = part.trim_start_matches(|c: char| matches!(c, '\'' | '"') || c.is_whitespace());
-        bare.starts_with(['=', '+', '-', '@'])
-    };
-    if !parts().any(runs) {
+    if !parts(label).any(runs) {
         return label.into();
     }
-    parts().flat_map(|part| [if runs(part) { "'" } else { "" }, part]).collect::<String>().into()
+    parts(label)
+        .flat_map(|part| [if runs(part) { "'" } else { "" }, part])
+        .collect::<String>()
+        .into()
+}
+
+/// The label that [`as_text`] has written so.
+pub(crate) fn unguarded(text: &str) -> String {
+    parts(text)
+        .map(|part| part.strip_prefix('\'').filter(|rest| runs(rest)).unwrap_or(part))
+        .collect()
+}
+
+fn parts(label: &str) -> impl Iterator<Item = &str> {
+    label.split_inclusive([';', '\t', '\n', '\r'])
+}
+
+fn runs(part: &str) -> bool {
+    let bare = part.trim_start_matches(|c: char| matches!(c, '\'' | '"') || c.is_whitespace());
+    bare.starts_with(['=', '+', '-', '@'])
 }

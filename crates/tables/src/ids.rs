@@ -1,4 +1,4 @@
-//! Tells which rows have an id of their own. Such a row is a position, whatever its amount.
+//! Tells which rows have an id of their own. Such a row is a position, even if it is the sum of others.
 //!
 //! A column's name is not used, since it may be in any language. An id is a code with a digit, which
 //! looks like most of its column and which no row near it repeats.

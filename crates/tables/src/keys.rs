@@ -3,10 +3,11 @@
 use crate::{
     DecimalMark, Error, Labels, MAX_ENTRIES,
     decimal::{self, Flaw},
+    grid::unguarded,
     lookalikes::look,
     rounding::Unrounded,
-    rows::Rows,
-    secret::Listing,
+    rows::{Fit, Rows},
+    secret::{KeyFlaw, Listing},
     sheet::Sheet,
     words::is_currency,
 };
@@ -67,7 +68,10 @@ impl Index<'_> {
         let mut place = self.expected.get();
         if self.labels.get(place).is_none_or(|expected| expected != label) {
             let build = || self.labels.iter().map(String::as_str).zip(0..).collect();
-            let found = self.places.get_or_init(build).get(label).copied();
+            let places = self.places.get_or_init(build);
+            // A saved table, such as that of `--rejects`, has an apostrophe before `-100bp`.
+            let saved = || label.contains('\'').then(|| places.get(&*unguarded(label)))?;
+            let found = places.get(label).or_else(saved).copied();
             place = found.or_else(|| self.find_composed(label))? as usize;
         }
         self.expected.set(place + 1);
@@ -169,6 +173,13 @@ impl KeyAxis<'_> {
         }
     }
 
+    fn fit(&self, text: &str) -> Fit {
+        match &self.positions {
+            Positions::Secret(listing) => listing.fit(text),
+            _ => self.find(text).map_or(Fit::No, |_| Fit::Listed),
+        }
+    }
+
     /// The position of the current row's label in a column.
     fn place(&self, rows: &Rows, column: usize) -> Option<usize> {
         match &self.positions {
@@ -259,6 +270,19 @@ impl<'a> Keys<'a> {
         })
     }
 
+    /// Whether the current row has a secret key that was not listed, since it seemed to be in a footer.
+    pub fn is_stray(&self, rows: &Rows) -> bool {
+        self.unknown(rows).any(|(axis, column)| {
+            matches!(axis.positions, Positions::Secret(all) if all.place(rows, column) == Err(KeyFlaw::Stray))
+        })
+    }
+
+    /// The column in which any text is a key, so that a total's label is one too.
+    pub fn open_column(&self) -> Option<usize> {
+        let is_open = |axis: &KeyAxis| matches!(axis.positions, Positions::Secret(all) if all.takes_any_text());
+        Some(self.first_column + self.axes.iter().position(is_open)?)
+    }
+
     /// The number of positions.
     pub fn len(&self) -> usize {
         self.axes.iter().fold(1, |len, axis| len.saturating_mul(axis.len()))
@@ -292,6 +316,7 @@ impl<'a> Keys<'a> {
             let cure = format!("correct or remove the row, or give {or_else}");
             return Err(rows.error(format!("the {name} {cause}; {cure}")));
         }
+        self.check_shown(rows)?;
         let is_in_place = decimal::is_number(rows.field(rows.sheet.places.len() - 1));
         Err(rows.error(axis.unknown(new_label(rows, column, axis.name)?, is_in_place)))
     }
@@ -299,11 +324,12 @@ impl<'a> Keys<'a> {
     /// Refuses a workbook's number that is stored as one label, such as `1.1`, and shown as another.
     pub fn check_shown(&self, rows: &Rows) -> Result<(), Error> {
         for (axis, column) in self.axes.iter().zip(self.first_column..) {
+            // A secret key has been held to its format.
             let is_other =
-                |shown: String| shown != rows.field(column) && axis.find(&shown).is_some();
+                |shown: String| shown != rows.field(column) && axis.fit(&shown) == Fit::Listed;
             if rows.shown(column).is_some_and(is_other) {
                 return Err(rows.error(format!(
-                    "the {0} is a number whose format shows it as another {0}, with more zeros; \
+                    "the {0} has a format that shows it as another {0}, with more zeros or signs; \
                      store the column as text",
                     axis.name
                 )));
@@ -327,7 +353,9 @@ impl<'a> Keys<'a> {
                     .flatten()
                     .any(|own| own.rest == 0 && (0..*len as i128).contains(&own.units)),
                 Positions::Labelled(index) => {
-                    index.lookalike(label).is_some() || index.has_number(label)
+                    index.lookalike(label).is_some()
+                        || index.has_number(label)
+                        || rows.shown(column).is_some_and(|shown| index.find(&shown).is_some())
                 }
                 Positions::Secret(listing) => {
                     return listing.place(rows, column).is_err_and(|flaw| flaw.is_of_a_row());
@@ -337,9 +365,17 @@ impl<'a> Keys<'a> {
         })
     }
 
-    /// Whether any axis has this label.
-    pub fn has_label(&self, label: &str) -> bool {
-        self.axes.iter().any(|axis| axis.find(label).is_some())
+    /// Whether a field could be a label of any axis.
+    pub fn fit(&self, text: &str) -> Fit {
+        self.axes.iter().map(|axis| axis.fit(text)).max().unwrap_or(Fit::No)
+    }
+
+    /// Whether each axis could have the current row's label.
+    pub fn may_name(&self, rows: &Rows) -> bool {
+        let mut axes = self.axes.iter().zip(self.first_column..);
+        self.find(rows).is_some()
+            || (rows.sheet.secret.is_some()
+                && axes.all(|(axis, column)| axis.fit(rows.field(column)) > Fit::No))
     }
 
     /// Whether a row has one of the job's own labels in a key's column, or else in any. There a
@@ -347,7 +383,7 @@ impl<'a> Keys<'a> {
     pub fn names_a_label(&self, rows: &Rows) -> bool {
         let mut axes = self.axes.iter().zip(self.first_column..);
         axes.any(|(axis, column)| {
-            let known = |label: &str| !label.is_empty() && axis.find(label).is_some();
+            let known = |label: &str| !label.is_empty() && axis.fit(label).is_label();
             let named = |place| known(rows.at(place)) && rows.amounts().any(|other| other != place);
             !matches!(axis.positions, Positions::Numbered(_))
                 && (known(rows.field(column)) || (0..rows.width()).any(named))

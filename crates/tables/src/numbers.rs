@@ -239,7 +239,8 @@ impl<'a> Numbers<'a> {
                 Err("is text whose point or comma may group thousands; give it as a number, or give \
                      decimal=\"point\"".into())
             }
-            FieldKind::Text | FieldKind::Failed => self.read_text(text),
+            FieldKind::Text | FieldKind::Date { .. } | FieldKind::Failed => self.read_text(text),
+            FieldKind::Affixed(_) => Err("is text beside which its format shows more; store it as a number".into()),
             FieldKind::Number(_) => stored(),
             FieldKind::Exact => self.parse(text, DecimalMark::Point).map_err(|flaw| self.explain(flaw, text)),
             FieldKind::Percent => Err("is formatted as a percentage, so it is stored as a hundredth of \

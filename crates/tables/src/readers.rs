@@ -2,12 +2,16 @@
 
 use crate::{
     Error, Field, Grid, Source,
+    grid::unguarded,
     keys::new_label,
     roles::check_roles,
     rows::Rows,
-    sheet::{decode, find, outside::check_above},
+    sheet::{
+        decode, find,
+        outside::{check_above, check_unread},
+    },
 };
-use std::slice;
+use std::{ptr, slice};
 use tidewater_program::{
     Job, Reader, ReaderKey, declarations,
     library::{self, Gets},
@@ -30,6 +34,9 @@ impl ReaderList {
         let has_key =
             |rows: &Rows| (0..rows.width()).any(|at| rows.at(at).parse::<ReaderKey>().is_ok());
         check_above(&sheet, has_key)?;
+        for other in texts.iter().filter(|text| !ptr::eq(*text, sheet.text)) {
+            check_unread(&sheet, other, has_key)?;
+        }
         let mut list = Vec::<(Reader, _)>::new();
         sheet.rows().each(|rows| {
             let name = new_label(rows, 0, COLUMNS[0])?.to_owned();
@@ -59,6 +66,13 @@ impl ReaderList {
             Ok(())
         })?;
         Ok(Self(list))
+    }
+
+    /// Reads a file that [`to_csv`](crate::to_csv) has made of a list, and that nobody else has written.
+    pub fn read_saved(file: &Source) -> Result<Self, Error> {
+        let mut list = Self::read(file)?;
+        list.0.iter_mut().for_each(|(reader, _)| reader.name = unguarded(&reader.name));
+        Ok(list)
     }
 
     /// The list of a job's readers.

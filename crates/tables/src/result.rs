@@ -191,17 +191,27 @@ impl Table<'_> {
         &mut self,
         label: impl Fn(&Self, usize, (usize, usize)) -> Option<(usize, String)>,
     ) {
-        let bank = self.axes.iter().position(|(name, _)| *name == "bank");
-        let secret = self.axes.iter().position(|(_, axis)| matches!(axis, Axis::Secret(..)));
-        let Some((bank, secret)) = bank.zip(secret) else { return };
-        let labelled = |at| {
-            let place = (self.place(at, bank), self.place(at, secret));
+        let Some((_, secret)) = self.key_axes() else { return };
+        let labelled = |(at, place): (usize, (usize, usize))| {
             label(self, at, place).map(|(rank, key)| ((place.0, rank), at, key))
         };
-        let mut rows = Vec::from_iter(self.positions().filter_map(labelled));
+        let mut rows = Vec::from_iter(self.key_places().filter_map(labelled));
         rows.sort_unstable();
         let rows = rows.into_iter().map(|(_, at, key)| (at, (at, key))).unzip();
         self.axes[secret].1 = Axis::Secret(self.axes[secret].1.len(), Some(rows));
+    }
+
+    /// Which of its axes is `bank`, and which is secret.
+    fn key_axes(&self) -> Option<(usize, usize)> {
+        let bank = self.axes.iter().position(|(name, _)| *name == "bank");
+        bank.zip(self.axes.iter().position(|(_, axis)| matches!(axis, Axis::Secret(..))))
+    }
+
+    /// Each row's position, with its bank and its place on the secret axis, if the table has those.
+    pub(crate) fn key_places(&self) -> impl Iterator<Item = (usize, (usize, usize))> {
+        self.key_axes().into_iter().flat_map(move |(bank, secret)| {
+            self.positions().map(move |at| (at, (self.place(at, bank), self.place(at, secret))))
+        })
     }
 
     /// Where a position is on one of the axes.

@@ -7,7 +7,7 @@ use crate::{
     Error, MAX_ERRORS,
     days::{Day, Moment, has_clock, is_same_date, is_same_day},
     filter::GIVE_ORDER,
-    rows::{IsLabel, Rows},
+    rows::{Fits, Rows},
     sheet::{Sheet, fold, ignores},
     words::is_same_word,
 };
@@ -15,7 +15,7 @@ use jiff::civil::Date;
 
 /// Refuses a table that has a value in a column without a role, and names every such column.
 /// `read` are the places that any of the program's tables has in this text.
-pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> Result<(), Error> {
+pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], fits: Fits) -> Result<(), Error> {
     let has_role = |at: usize| read.contains(&at) || sheet.used_places().any(|used| used == at);
     let open = sheet.unread().filter(|(at, _)| !has_role(*at) && !sheet.ignores(*at));
     let mut empty: Vec<_> = open.map(|(at, _)| at).collect();
@@ -23,7 +23,7 @@ pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> R
     let mut dated = Vec::new();
     let mut rows = sheet.rows();
     // A faulty row is refused for that, when the table is read.
-    while !empty.is_empty() && rows.next_record() == Ok(true) && rows.footer(is_label).is_none() {
+    while !empty.is_empty() && rows.next_record() == Ok(true) && rows.footer(fits).is_none() {
         if rows.check_row().is_ok() {
             let reached = empty.partition_point(|at| *at < rows.width());
             for at in empty.extract_if(..reached, |at| rows.has_value(*at)) {
@@ -42,7 +42,7 @@ pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> R
         .text
         .outer_columns
         .iter()
-        .filter(|name| is_label.is_some() && !ignores(sheet.reading(), name));
+        .filter(|name| fits.is_some() && !ignores(sheet.reading(), name));
     let outer: Vec<_> = outer.cloned().collect();
     names.extend_from_slice(&outer);
     if names.is_empty() {
@@ -50,7 +50,7 @@ pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> R
     }
     let advice = |name: &String| {
         let typed = name.replace('\'', r"'\''");
-        let options = match is_label {
+        let options = match fits {
             Some(_) if dated.contains(name) => format!("--date '{typed}', --where '{typed}=VALUE'"),
             Some(_) => format!(
                 "--negate '{typed}=VALUE', --where '{typed}=VALUE', --constant '{typed}=VALUE'"
@@ -66,7 +66,7 @@ pub(crate) fn check_roles(sheet: &Sheet, read: &[usize], is_label: IsLabel) -> R
         };
         format!("\n  {shown}: {options} or --ignore '{typed}'")
     };
-    let roles = match is_label {
+    let roles = match fits {
         Some(_) => {
             "--negate reverses the sign of one side, --date demands the night's date in every row, \
              --where keeps one date or kind of row, \

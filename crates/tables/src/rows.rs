@@ -16,6 +16,7 @@ use crate::{
     Error, MAX_ERRORS,
     cells::FieldKind,
     decimal::is_number,
+    secret::DIVIDER,
     sheet::{Sheet, folder_columns},
     source::line_ends,
 };
@@ -30,8 +31,26 @@ use std::{
 /// The longest row. The CSV reader takes eight bytes of memory for each field.
 pub const MAX_ROW_BYTES: usize = 1 << 20;
 
-/// Knows a table's labels, if they are known beforehand.
-pub(crate) type IsLabel<'a> = Option<&'a dyn Fn(&str) -> bool>;
+/// Whether a field could be a label of an axis. Every guard knows a stray row by this.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fit {
+    No,
+    /// It could be a secret key, and as well the word of a title.
+    Maybe,
+    /// It is a secret key of the book, has the shape of one, or has the right check digits.
+    Alike,
+    /// The job lists it.
+    Listed,
+}
+
+impl Fit {
+    pub fn is_label(self) -> bool {
+        self >= Self::Alike
+    }
+}
+
+/// Knows a table's labels, unless the table itself defines them.
+pub(crate) type Fits<'a> = Option<&'a dyn Fn(&str) -> Fit>;
 
 pub(crate) fn reader<R: Read>(text: R, separator: u8) -> csv::Reader<R> {
     ReaderBuilder::new().has_headers(false).flexible(true).delimiter(separator).from_reader(text)
@@ -122,15 +141,15 @@ impl<'a> Rows<'a> {
     /// As [`Rows::each`], in a table whose labels are known beforehand.
     pub fn each_among(
         &mut self,
-        is_label: &dyn Fn(&str) -> bool,
+        fits: &dyn Fn(&str) -> Fit,
         visit: impl FnMut(&Self) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        self.walk(Some(is_label), visit)
+        self.walk(Some(fits), visit)
     }
 
     fn walk(
         &mut self,
-        is_label: IsLabel,
+        fits: Fits,
         mut visit: impl FnMut(&Self) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut faults = Vec::new();
@@ -138,7 +157,7 @@ impl<'a> Rows<'a> {
         while faults.len() < MAX_ERRORS {
             let outcome = match self.next_record() {
                 Ok(false) => break,
-                Ok(true) if let Some(notices) = self.footer(is_label) => {
+                Ok(true) if let Some(notices) = self.footer(fits) => {
                     self.notices = notices;
                     break;
                 }
@@ -146,13 +165,13 @@ impl<'a> Rows<'a> {
                 Err(fault) => Err(fault),
             };
             if outcome.is_ok() && !self.is_kept() {
-                faults.extend(self.check_left_out(is_label).err());
+                faults.extend(self.check_left_out(fits).err());
                 self.left_out += 1;
                 continue;
             }
             let outcome = outcome.and_then(|()| self.check_second_header(true));
             if let Err(mut fault) = outcome.and_then(|()| visit(self)) {
-                if faults.is_empty() && self.lines_to_skip(is_label).is_some() {
+                if faults.is_empty() && self.lines_to_skip(fits).is_some() {
                     fault.cause += ". If this line begins a notice or totals below the table, give --footer skip";
                 }
                 faults.push(fault);
@@ -160,8 +179,7 @@ impl<'a> Rows<'a> {
             kept = true;
         }
         // A part of a partitioned table may well have none of the wanted rows.
-        let is_part =
-            is_label.is_some() && !folder_columns(&self.sheet.text.source.name).is_empty();
+        let is_part = fits.is_some() && !folder_columns(&self.sheet.text.source.name).is_empty();
         if !kept && faults.is_empty() && self.left_out > 0 && !is_part {
             return Err(self.sheet.text.refusal(all_left_out(self.left_out)));
         }
@@ -217,11 +235,18 @@ impl<'a> Rows<'a> {
     }
 
     fn join(&mut self) {
-        for (parts, joined) in self.sheet.places.iter().zip(&mut self.joined) {
+        for (column, (parts, joined)) in self.sheet.places.iter().zip(&mut self.joined).enumerate()
+        {
             if parts.len() > 1 {
                 joined.clear();
                 for part in parts {
-                    joined.extend([unquote(self.record.get(*part).unwrap_or("")), "/"]);
+                    let part = unquote(self.record.get(*part).unwrap_or(""));
+                    // A secret key must read back with the same parts.
+                    match self.sheet.secret == Some(column) {
+                        true if part.contains(DIVIDER) => *joined += &part.replace(DIVIDER, "/"),
+                        _ => *joined += part,
+                    }
+                    joined.push(if self.sheet.secret == Some(column) { DIVIDER } else { '/' });
                 }
                 joined.pop();
             }
@@ -233,6 +258,21 @@ impl<'a> Rows<'a> {
         match self.sheet.places[column][..] {
             [place] => self.at(place),
             _ => &self.joined[column],
+        }
+    }
+
+    /// That field as a result or `--rejects` spells it. A customer may have chosen a secret key, so
+    /// nothing in it may drive a terminal.
+    pub fn spelling(&self, column: usize) -> String {
+        let harmless = |own: char| match own {
+            _ if own.is_control() && own.is_whitespace() => ' ',
+            '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => '\u{2426}',
+            _ if own.is_control() => '\u{2426}',
+            _ => own,
+        };
+        match self.sheet.secret == Some(column) {
+            true => self.field(column).chars().map(harmless).collect(),
+            false => self.field(column).into(),
         }
     }
 

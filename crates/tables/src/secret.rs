@@ -3,16 +3,30 @@
 //! No catalogue shows a misspelling here, and two spellings would fail to match in silence. So every bank cleans its
 //! keys alike. No message quotes a key.
 
+mod doubts;
+mod likeness;
 mod naming;
 mod number;
 
 pub use naming::{label_by_books, label_by_register};
 pub use number::Salt;
+pub(crate) use {
+    likeness::Wording,
+    number::{DIVIDER, KeyFlaw},
+};
 
-use crate::{Error, MAX_ERRORS, rows::Rows, sheet::Sheet, source::LineCounter};
-use foldhash::{HashMap, HashSet};
+use crate::{
+    Error, MAX_ERRORS, Unknown,
+    rows::{Fit, Rows},
+    sheet::Sheet,
+    source::LineCounter,
+};
+use doubts::Forms;
+use foldhash::HashMap;
 use indexmap::{IndexMap, map::Entry};
-use number::{Cleaned, KeyFlaw};
+use likeness::Likeness;
+use number::Cleaned;
+use std::cell::OnceCell;
 use tidewater_program::{
     InputDeclaration,
     keys::{self, KeyKind, SecretAxis},
@@ -38,9 +52,10 @@ pub(crate) struct Listing {
     pub list: KeyList,
     kind: KeyKind,
     positions: HashMap<Cleaned, usize>,
-    /// The keys that share their number with another. A customer can choose such a pair, so they must not cost the
-    /// bank its book.
-    collided: HashSet<Cleaned>,
+    /// The keys that share their number with another, or are unlike the others. A customer can choose a pair with
+    /// one number, so that must not cost the bank its book.
+    flawed: HashMap<Cleaned, KeyFlaw>,
+    likeness: OnceCell<Likeness>,
     /// Whether the book is only to be compared with one that was filed.
     was_filed: bool,
 }
@@ -48,6 +63,19 @@ pub(crate) struct Listing {
 /// The column of an input's tables that has the secret axis.
 fn column_of(axis: SecretAxis, input: &InputDeclaration) -> Option<usize> {
     input.array.axes.iter().position(|own| own == axis.name)
+}
+
+/// Whether a table's keys are [doubted](doubts). A book that was filed may be older than a doubt, and had to pass them
+/// all unless it set rows aside.
+fn has_doubts(sheet: &Sheet, was_filed: bool) -> bool {
+    !was_filed || sheet.reading().unknown == Some(Unknown::SetAside)
+}
+
+/// The current row's key, as far as that row shows.
+fn key_of(rows: &Rows, column: usize, kind: KeyKind, was_filed: bool) -> Result<Cleaned, KeyFlaw> {
+    let key = Cleaned::of_book(rows, column, kind)?;
+    let doubt = has_doubts(rows.sheet, was_filed).then(|| doubts::of_row(rows, column, &key, kind));
+    doubt.flatten().map_or(Ok(key), Err)
 }
 
 impl Listing {
@@ -59,29 +87,41 @@ impl Listing {
         was_filed: bool,
     ) -> Result<Self, Error> {
         let mut found = IndexMap::<i128, (Cleaned, String)>::new();
-        let (mut collided, mut excess) = (HashSet::default(), None);
+        let (mut flawed, mut excess) = (HashMap::default(), None);
+        let mut forms = Forms::default();
         for (input, sheets) in inputs.iter().zip(tables) {
             let Some(column) = column_of(axis, input) else { continue };
             for sheet in sheets {
-                drop(sheet.rows().each_among(&|_| false, |rows| {
-                    let Ok(key) = Cleaned::of_book(rows, column, axis.kind) else { return Ok(()) };
+                // This may end at a faulty row, as if at a footer. The next walk knows the keys, and refuses that row.
+                drop(sheet.rows().each_among(&|_| Fit::No, |rows| {
+                    let Ok(key) = key_of(rows, column, axis.kind, was_filed) else { return Ok(()) };
                     let is_full = found.len() == axis.rows;
                     match found.entry(salt.number(&key)) {
                         Entry::Occupied(first) if first.get().0 != key => {
-                            collided.extend([first.get().0.clone(), key]);
+                            flawed.extend(
+                                [first.get().0.clone(), key].map(|it| (it, KeyFlaw::Collides)),
+                            );
                         }
                         Entry::Occupied(_) => {}
                         Entry::Vacant(_) if is_full => {
                             _ = excess.get_or_insert_with(|| rows.error(too_many(axis)));
                         }
-                        Entry::Vacant(place) => _ = place.insert((key, rows.field(column).into())),
+                        Entry::Vacant(place) => {
+                            if has_doubts(sheet, was_filed) {
+                                forms.note(rows, column, *place.key());
+                            }
+                            place.insert((key, rows.spelling(column)));
+                        }
                     }
                     Ok(())
                 }));
             }
         }
         excess.map_or(Ok(()), Err)?;
-        found.retain(|_, (key, _)| !collided.contains(key));
+        for (number, flaw) in forms.unlike() {
+            flawed.entry(found[&number].0.clone()).or_insert(flaw);
+        }
+        found.retain(|_, (key, _)| !flawed.contains_key(key));
         let mut numbers = Vec::from_iter(found.keys().copied());
         numbers.resize(axis.rows, 0);
         numbers.sort_unstable();
@@ -92,7 +132,7 @@ impl Listing {
             labels.push((position, label));
         }
         let list = KeyList { numbers, labels };
-        Ok(Self { list, kind: axis.kind, positions, collided, was_filed })
+        Ok(Self { list, kind: axis.kind, positions, flawed, likeness: OnceCell::new(), was_filed })
     }
 
     /// The number of positions.
@@ -105,10 +145,25 @@ impl Listing {
         self.positions.get(&Cleaned::of_field(text, self.kind).ok()?).copied()
     }
 
+    /// Whether a field could be a key. In a book that was filed, only its keys are.
+    pub fn fit(&self, text: &str) -> Fit {
+        let keys = || Likeness::of(self.list.labels.iter().map(|(_, label)| &**label));
+        match self.find(text) {
+            Some(_) => Fit::Alike,
+            None if self.was_filed => Fit::No,
+            None => self.likeness.get_or_init(keys).fit(text, self.kind),
+        }
+    }
+
+    /// Whether any text may be a key.
+    pub fn takes_any_text(&self) -> bool {
+        self.kind == KeyKind::Text
+    }
+
     /// The position of the current row's key, or why it has none.
     pub fn place(&self, rows: &Rows, column: usize) -> Result<usize, KeyFlaw> {
-        let key = Cleaned::of_book(rows, column, self.kind)?;
-        let flaw = || if self.collided.contains(&key) { KeyFlaw::Collides } else { KeyFlaw::Stray };
+        let key = key_of(rows, column, self.kind, self.was_filed)?;
+        let flaw = || self.flawed.get(&key).copied().unwrap_or(KeyFlaw::Stray);
         self.positions.get(&key).copied().ok_or_else(flaw)
     }
 
@@ -129,7 +184,7 @@ impl Listing {
         let (mut warnings, mut count) = (Vec::new(), 0);
         for sheet in sheets {
             let mut lines = LineCounter::new(&sheet.text.content);
-            drop(sheet.rows().each_among(&|label| self.find(label).is_some(), |rows| {
+            drop(sheet.rows().each_among(&|label| self.fit(label), |rows| {
                 let Err(flaw) = self.place(rows, column) else { return Ok(()) };
                 count += 1;
                 if count <= MAX_ERRORS {

@@ -56,6 +56,8 @@ pub(crate) struct Text<'a> {
     pub hidden: Arc<[String]>,
     /// The folded names that the program has in several letter cases.
     pub twins: Arc<[String]>,
+    /// The name of the program's secret axis.
+    pub secret: Option<Arc<str>>,
     /// The columns of its table that it lacks, by its folders' names or its writer's note.
     pub outer_columns: Vec<String>,
 }
@@ -268,6 +270,7 @@ impl Text<'_> {
             fields,
             places,
             subtracts,
+            secret: columns.iter().position(|column| self.secret.as_deref() == Some(column)),
             filters,
             constants,
             dated,
@@ -377,9 +380,17 @@ fn no_header(texts: &[Text], columns: &[&str]) -> Error {
     };
     let nearest = texts.iter().filter_map(named).max_by_key(|(count, ..)| *count);
     let found = nearest.map(|(_, names, _)| {
-        let names = &names[..names.len().min(LISTED_COLUMNS)];
+        let names = names[..names.len().min(LISTED_COLUMNS)].join(",");
         let last = columns.last().unwrap_or(&"");
-        format!(", and found `{}`; name another column as in --column {last}=NAME", names.join(","))
+        // Secret keys may stand across the top.
+        let is_secret =
+            |text: &Text| text.secret.as_deref().is_some_and(|it| columns.contains(&it));
+        let found = if texts.iter().any(is_secret) {
+            String::new()
+        } else {
+            format!(", and found `{names}`")
+        };
+        format!("{found}; name another column as in --column {last}=NAME")
     });
     let expected =
         texts.first().map_or(columns.join(","), |text| wanted(text, columns).concat().join(","));
@@ -437,6 +448,8 @@ pub(crate) struct Sheet<'a> {
     pub places: Vec<Vec<usize>>,
     /// Whether the last of those is its first part less its second.
     pub subtracts: bool,
+    /// Which of them has secret keys.
+    pub secret: Option<usize>,
     /// The values that a row must have to be kept.
     pub filters: Vec<Filter<'a>>,
     /// The values that every row must have, each with its place.
@@ -506,6 +519,7 @@ impl Sheet<'_> {
             places: self.places.clone(),
             filters: Vec::new(),
             subtracts: self.subtracts,
+            secret: self.secret,
             constants: Vec::new(),
             dated: None,
             sides: None,

@@ -15,6 +15,8 @@ use zip::{ZipWriter, write::SimpleFileOptions};
 
 /// A sheet's rows, with its header.
 const SHEET_ROWS: u32 = 1 << 20;
+/// A spreadsheet calls a workbook damaged if a cell's text has more units of UTF-16.
+const CELL_UNITS: usize = 32_767;
 /// The text that is handed over to be compressed at once.
 const CHUNK: usize = 256 << 10;
 const COMPRESSION_LEVEL: i64 = 2;
@@ -92,10 +94,12 @@ impl Writer {
     fn begin_sheet(&mut self, name: &str, columns: &[String], header: &[Field]) {
         // A name has 31 characters at most, and a spreadsheet keeps `History` for itself.
         // That leaves seven for a number in brackets.
-        let stem = format!("{name:.24}");
+        let is_fit = |c: char| !c.is_control() && !r"[]:*?/\'".contains(c);
+        let stem = cut(name, 24).replace(|c| !is_fit(c), "_");
+        let stem = if stem.is_empty() { "_".into() } else { stem };
         let is_free = |name: &String| {
             let mut taken = self.names.iter().map(|own| &**own).chain(["History"]);
-            !taken.any(|own| own.eq_ignore_ascii_case(name))
+            !taken.any(|own| own.to_lowercase() == name.to_lowercase())
         };
         let further = (2..).map(|part| format!("{stem} ({part})"));
         let name = [stem.clone()].into_iter().chain(further).find(is_free);
@@ -137,7 +141,9 @@ impl Writer {
                         true => r#"" t="inlineStr"><is><t>"#,
                         false => r#"" t="inlineStr"><is><t xml:space="preserve">"#,
                     });
-                    escape(text, xml);
+                    let kept = cut(text, CELL_UNITS - 1);
+                    escape(kept, xml);
+                    xml.extend((kept.len() < text.len()).then_some('\u{2026}'));
                     xml.push_str("</t></is></c>");
                 }
             }
@@ -227,6 +233,16 @@ fn styles(scale: u32) -> String {
     )
 }
 
+/// The start of a text, up to so many units of UTF-16.
+fn cut(text: &str, mut units: usize) -> &str {
+    if text.len() <= units {
+        return text;
+    }
+    let is_over =
+        |letter: char| units.checked_sub(letter.len_utf16()).map(|left| units = left).is_none();
+    &text[..text.find(is_over).unwrap_or(text.len())]
+}
+
 /// As in `A`, `Z` and `AA`, from 0.
 fn column_name(at: usize) -> String {
     let letter = char::from(b'A' + (at % 26) as u8);
@@ -307,6 +323,28 @@ mod tests {
         let read = sheets(&Repeated(1, &fields));
         let texts = Vec::from_iter(texts.iter().map(|text| Data::String(text.to_string())));
         assert_eq!(read[0].1.rows().nth(1).unwrap(), texts);
+    }
+
+    #[test]
+    fn names_and_texts_stay_within_what_a_spreadsheet_opens() {
+        struct Called(&'static str);
+        impl Grid for Called {
+            fn name(&self) -> &str {
+                self.0
+            }
+            fn header(&self) -> Vec<&str> {
+                vec!["column"]
+            }
+            fn each_row(&self, visit: &mut dyn FnMut(&[Field])) {
+                visit(&[Field::Text(&"😀".repeat(20_000))]);
+            }
+        }
+        let bytes =
+            to_xlsx(&[&Called("'a/b[c]'"), &Called(""), &Called("É"), &Called("é")]).unwrap();
+        let read = Xlsx::new(Cursor::new(bytes)).unwrap().worksheets();
+        assert_eq!(Vec::from_iter(read.iter().map(|it| &*it.0)), ["_a_b_c__", "_", "É", "é (2)"]);
+        let text = read[0].1.get((1, 0)).unwrap().to_string();
+        assert!(text.encode_utf16().count() == CELL_UNITS && text.ends_with('\u{2026}'));
     }
 
     #[test]

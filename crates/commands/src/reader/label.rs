@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use tidewater_api::Evidence;
 use tidewater_filer::ReaderProof;
 use tidewater_program::declarations;
-use tidewater_tables::{Salt, label_by_register, tabulate, to_json};
+use tidewater_tables::{Salt, Table, label_by_register, tabulate, to_json};
 
 /// The arguments of `reader label`.
 #[derive(Args)]
@@ -41,12 +41,13 @@ impl Label {
         let declared = declarations(&job.source)?;
         let mut tables = tabulate(job, &readout.outcome, &banks);
         tables.retain(|table| table.is_by_key() && !table.private);
-        tables.retain(|table| self.table.as_ref().is_none_or(|name| *name == table.name));
-        let axis = declared.secret_axis().filter(|_| !tables.is_empty());
+        let is_chosen = |table: &Table| self.table.as_ref().is_none_or(|name| *name == table.name);
+        let axis = declared.secret_axis().filter(|_| tables.iter().any(is_chosen));
         let axis =
             axis.ok_or_else(|| invalid("this reader has no such table of secret keys".into()))?;
         let salt = Salt::new(roster.id(), &evidence.proposal.name);
         label_by_register(&mut tables, axis, &salt, &self.format.open(&self.register)?)?;
+        tables.retain(is_chosen);
         match &tables[..] {
             all if context.json => write_out(&[&to_json(all)[..], b"\n"].concat()),
             [table] => write_out(&table.to_csv()),

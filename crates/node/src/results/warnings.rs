@@ -73,8 +73,12 @@ pub(crate) fn warnings(
         for SetAside { rows, gross } in set_aside.filter(|table| table.rows > 0) {
             let rows = if *rows == 1 { "1 row".into() } else { format!("{rows} rows") };
             let text = format!(
-                "{bank} set aside {rows} of its book, with a gross of {gross}, for cells that the \
-                 catalogue lacks. No figure or alert here includes them."
+                "{bank} set aside {rows} of its book, with a gross of {gross}, for {}. No figure or \
+                 alert here includes them.",
+                match brief.is_clearing {
+                    true => "cells that the catalogue lacks",
+                    false => "keys that were blank, faulty or unknown",
+                }
             );
             warn(WarningKind::SetAside, text);
         }

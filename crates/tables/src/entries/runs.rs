@@ -34,7 +34,7 @@ pub(super) fn sums_of_runs(
     is_cut: impl Fn(usize) -> bool,
     mut visit: impl FnMut(Found),
 ) {
-    sums_beside(amounts, &is_cut, |own, _| visit(own));
+    sums_beside(amounts, 1, &is_cut, |own, _| visit(own));
     // A report may add up both sides as they are written. A sum of the other side alone is a closing trade.
     let turns =
         Vec::from_iter((1..amounts.len()).filter(|at| is_negated(at - 1) != is_negated(*at)));
@@ -43,25 +43,41 @@ pub(super) fn sums_of_runs(
     }
     let written =
         |(at, own): (usize, &i128)| if is_negated(at) { own.wrapping_neg() } else { *own };
-    sums_beside(&Vec::from_iter(amounts.iter().enumerate().map(written)), &is_cut, |own, run| {
-        let next_turn = turns.get(turns.partition_point(|at| *at <= run.start));
-        if next_turn.is_some_and(|at| *at < run.end) {
-            visit(own);
-        }
-    });
+    sums_beside(
+        &Vec::from_iter(amounts.iter().enumerate().map(written)),
+        1,
+        &is_cut,
+        |own, run| {
+            let next_turn = turns.get(turns.partition_point(|at| *at <= run.start));
+            if next_turn.is_some_and(|at| *at < run.end) {
+                visit(own);
+            }
+        },
+    );
 }
 
-/// The same for amounts as they are given. Each sum comes with the places of its run.
+/// Visits each of `amounts` that offsets two or more right above or below it, as a closing trade does.
+pub(super) fn offsets_of_runs(
+    amounts: &[i128],
+    is_cut: impl Fn(usize) -> bool,
+    mut visit: impl FnMut(Found),
+) {
+    sums_beside(amounts, -1, is_cut, |own, _| visit(own));
+}
+
+/// Visits the amounts that are `sign` times the sum of a run, as they are given. Each sum comes with the places of its run.
 fn sums_beside(
     amounts: &[i128],
+    sign: i128,
     is_cut: impl Fn(usize) -> bool,
     mut visit: impl FnMut(Found, Range<usize>),
 ) {
-    sums_below(amounts, &is_cut, &mut visit);
+    sums_below(amounts, sign, &is_cut, &mut visit);
     let reversed: Vec<_> = amounts.iter().rev().copied().collect();
     let len = amounts.len();
     sums_below(
         &reversed,
+        sign,
         |at| is_cut(len - at),
         |own, run| visit(Found { at: len - 1 - own.at, ..own }, len - run.end..len - run.start),
     );
@@ -70,6 +86,7 @@ fn sums_beside(
 /// The same for sums that stand below their rows.
 fn sums_below(
     amounts: &[i128],
+    sign: i128,
     is_cut: impl Fn(usize) -> bool,
     mut visit: impl FnMut(Found, Range<usize>),
 ) {
@@ -82,8 +99,9 @@ fn sums_below(
         ((hash * slots_len as u64) >> 32) as usize
     };
     let (mut sum, mut group, mut after_sum) = (0i128, 0, 0);
-    for (at, &amount) in amounts.iter().enumerate() {
+    for (at, &own) in amounts.iter().enumerate() {
         running.push(sum);
+        let amount = own.wrapping_mul(sign);
         let wanted = sum.wrapping_sub(amount);
         let fits = |start: &usize| {
             let rows = at - start;
@@ -107,7 +125,7 @@ fn sums_below(
             }
         }
         slots[slot(sum)] = at as u32;
-        sum = sum.wrapping_add(amount);
+        sum = sum.wrapping_add(own);
         if at + 1 < amounts.len() && is_cut(at + 1) {
             group = at + 1;
         }

@@ -55,7 +55,7 @@ pub(super) struct Marks<'a> {
 }
 
 /// Whether a field says `Total` or `All`, and if so, whether it says no more. `Total SA` is a firm.
-pub(super) fn mark(field: &str) -> Option<bool> {
+pub(crate) fn mark(field: &str) -> Option<bool> {
     let is_mark =
         |text: &str| is_total(text) || text.trim_matches(['(', ')']).eq_ignore_ascii_case("all");
     if is_mark(field) {

@@ -7,7 +7,9 @@
 
 use super::{
     Origin,
-    runs::{Found, significant_bits, subtotals_throughout, sums_of_runs, total_of_all},
+    runs::{
+        Found, offsets_of_runs, significant_bits, subtotals_throughout, sums_of_runs, total_of_all,
+    },
 };
 use crate::{
     ids::{BLOCK_ROWS, Block, Id, tally},
@@ -40,6 +42,11 @@ const SLACK_BITS: f32 = 3.0;
 const WORD_BITS: f32 = 8.0;
 /// By how much the bar rises for rows that seem to have ids.
 const ID_BITS: f32 = 4.0;
+/// A trade may replace some others, and so may two. But rows with ids of their own are subtotals if at least so many
+/// are sums that are not round, and one row in so many is.
+const HABIT: [usize; 2] = [3, 64];
+/// By how much the bar rises for those.
+const HABIT_BITS: f32 = 16.0;
 
 /// What the amounts say of one row. Each is zero, or the bits of a [`Found`].
 #[derive(Clone, Copy, Default)]
@@ -51,6 +58,8 @@ struct RowEvidence {
     cell: f32,
     /// The evidence that the row equals the row before or after it in its cell.
     repeat: f32,
+    /// The evidence that the row has the net of a run of rows, and the opposite side.
+    offset: f32,
 }
 
 /// The rows of an input that are not zero.
@@ -97,7 +106,7 @@ impl Unmarked {
                 let rows = start..start + block.len();
                 let bits = signs[rows.clone()]
                     .iter()
-                    .map(|own| own.run.max(own.cell).max(own.repeat / 4.0));
+                    .map(|own| own.run.max(own.cell).max(own.repeat.max(own.offset) / 4.0));
                 start = rows.end;
                 blocks.push((bits.map(|bits| bits * bits).sum::<f32>(), rows));
             }
@@ -186,11 +195,16 @@ impl Unmarked {
                 }
             },
         );
+        if self.is_negated.contains(&true) {
+            offsets_of_runs(&self.amounts, is_cut, |Found { at, bits }| {
+                signs[at].offset = if is_alone[at] { 0.0 } else { bits.max(signs[at].offset) };
+            });
+        }
         (signs, cells)
     }
 }
 
-fn may_be_total(id: Id) -> bool {
+pub(super) fn may_be_total(id: Id) -> bool {
     !matches!(id, Id::Own | Id::Rising | Id::Numbered)
 }
 
@@ -292,16 +306,30 @@ fn subtotal_in(
         };
         series.into_values().filter_map(judge).min()
     };
+    // A trade that closes a position has an id, where the others have.
+    let among_offsets = || {
+        let bare = rows().filter(|at| matches!(block.ids[*at], Id::Word | Id::Blank));
+        let found: Vec<_> = bare.map(|at| Found { at, bits: signs[at].offset }).collect();
+        let (sums, tries) = (found.iter().filter(|own| own.bits > 0.0).count(), found.len());
+        beyond_chance(found, tries, others + ID_BITS).filter(|_| sums * 2 > tries)
+    };
+    let among_ids = || {
+        let found: Vec<_> = rows().map(sum_at).filter(|own| own.bits > ROUND_BITS).collect();
+        let is_habit = found.len() >= HABIT[0] && found.len() * HABIT[1] >= signs.len();
+        beyond_chance(found, signs.len(), others + HABIT_BITS).filter(|_| is_habit)
+    };
     let by_column = |column| among_labels(column).or_else(|| among_series(column));
     among_all()
         .or_else(among_words)
         .or_else(among_lines)
         .or_else(|| block.columns.iter().find_map(by_column))
+        .or_else(among_offsets)
+        .or_else(among_ids)
 }
 
 /// The first of some sums, if so many of such rarity are too unlikely in this many tries. `choices` is
 /// the bits for the other ways in which the tries could have been chosen.
-fn beyond_chance(mut found: Vec<Found>, tries: usize, choices: f32) -> Option<usize> {
+pub(super) fn beyond_chance(mut found: Vec<Found>, tries: usize, choices: f32) -> Option<usize> {
     found.retain(|own| own.bits > 0.0);
     found.sort_by(|one, other| other.bits.total_cmp(&one.bits));
     let size = (tries as f32).log2() + choices.max(0.0);

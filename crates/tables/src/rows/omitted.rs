@@ -1,10 +1,12 @@
 //! The lines below a header that are not read: rows that a filter leaves out, and notices.
 
-use super::{IsLabel, Rows, unquote};
+use super::{Fit, Fits, Rows, unquote};
 use crate::{
     Error, Footer,
+    days::{Moment, has_clock},
     decimal::is_number,
     filter::{Match, UNORDERED},
+    secret::DIVIDER,
     source::line_ends,
     words::{is_total, is_year},
 };
@@ -20,10 +22,10 @@ const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 impl Rows<'_> {
     /// Refuses a row of data that may belong to those which the filters keep. Exports often give a
     /// date or a desk only on its first row.
-    pub(super) fn check_left_out(&self, is_label: IsLabel) -> Result<(), Error> {
+    pub(super) fn check_left_out(&self, fits: Fits) -> Result<(), Error> {
         self.check_second_header(false)?;
         let mut doubt = None;
-        let is_known = || is_label.is_some_and(|is| self.labels().all(is));
+        let is_known = || fits.is_some_and(|fit| self.labels().all(|it| fit(it) == Fit::Listed));
         for filter in &self.sheet.filters {
             let field = self.at(filter.place);
             match filter.judge_beside(field, self.first_kept(filter.place)) {
@@ -35,7 +37,7 @@ impl Rows<'_> {
                 _ => return Ok(()),
             }
         }
-        let Some((place, what, cure)) = doubt.filter(|_| self.may_be_data(is_label)) else {
+        let Some((place, what, cure)) = doubt.filter(|_| self.may_be_data(fits)) else {
             return Ok(());
         };
         let name = &self.sheet.fields[place];
@@ -77,33 +79,35 @@ impl Rows<'_> {
     }
 
     /// Tells a row from a heading or a total, also if its fields are out of place.
-    fn may_be_data(&self, is_label: IsLabel) -> bool {
+    fn may_be_data(&self, fits: Fits) -> bool {
         if self.has_amount_and_no_total() {
             return true;
         }
         let has_value = !self.field(self.sheet.places.len() - 1).is_empty();
-        let has_labels = self.labels().all(|it| is_label.map_or(!it.is_empty(), |is| is(it)));
+        let has_labels =
+            self.labels().all(|it| fits.map_or(!it.is_empty(), |fit| fit(it) > Fit::No));
         let pieces = self.record.iter().flat_map(|field| field.split(SEPARATORS)).map(bare);
-        let is_named = |piece: &str| !is_number(piece) && is_label.is_some_and(|is| is(piece));
+        let is_named =
+            |piece: &str| !is_number(piece) && fits.is_some_and(|fit| fit(piece).is_label());
         (has_value && has_labels) || (pieces.clone().any(is_number) && pieces.clone().any(is_named))
     }
 
     /// How many lines are passed over, if the table has ended before this one.
-    pub fn footer(&self, is_label: IsLabel) -> Option<u64> {
+    pub fn footer(&self, fits: Fits) -> Option<u64> {
         let skips = self.sheet.reading().footer == Some(Footer::Skip);
-        self.notices(is_label).or_else(|| skips.then(|| self.lines_to_skip(is_label))?)
+        self.notices(fits).or_else(|| skips.then(|| self.lines_to_skip(fits))?)
     }
 
     /// How many lines are left, if none of them may be a row.
-    pub(super) fn lines_to_skip(&self, is_label: IsLabel) -> Option<u64> {
-        if self.offset < self.row_ahead.get() || self.may_be_row(is_label) {
+    pub(super) fn lines_to_skip(&self, fits: Fits) -> Option<u64> {
+        if self.offset < self.row_ahead.get() || self.may_be_row(fits) {
             return None;
         }
         let mut count = 0;
         for (end, mut rows) in self.lines_left() {
             let read = rows.next_record();
             count += usize::from(read == Ok(true));
-            if read.map_or(true, |it| it && rows.may_be_row(is_label)) || count > MAX_FOOTER_LINES {
+            if read.map_or(true, |it| it && rows.may_be_row(fits)) || count > MAX_FOOTER_LINES {
                 self.row_ahead.set(end);
                 return None;
             }
@@ -126,16 +130,37 @@ impl Rows<'_> {
 
     /// Whether a line may be a row, even a faulty one or one with an unknown label. To pass over
     /// that would lose it, and new cells are often the last.
-    fn may_be_row(&self, is_label: IsLabel) -> bool {
+    fn may_be_row(&self, fits: Fits) -> bool {
         let pieces = self.record.iter().flat_map(|field| field.split(SEPARATORS)).map(bare);
         let has_number = || pieces.clone().any(is_number) && !self.is_prose();
-        let Some(is_label) = is_label else {
+        let Some(fit) = fits else {
             return self.sheet.named == 1 || self.only_field().is_none() || has_number();
         };
         let labels = || self.labels().filter(|it| !it.is_empty());
-        let is_named = self.sheet.places.len() == 1 || labels().any(|label| !is_total(label));
+        // A label of several columns has its word in one of them.
+        let is_name = |label: &str| !is_total(label.trim_matches(['/', DIVIDER]));
+        let is_named = self.sheet.places.len() == 1 || labels().any(is_name);
+        let is_label = |text: &str| fit(text).is_label();
+        // A line such as `Printed,2030-01-31` has no amount, however faulty.
+        let may_be_amount = |it: &str| {
+            !it.is_empty() && Moment::of(it, None).is_none_or(|it| it.may_be_code) && !has_clock(it)
+        };
+        let amount = self.field(self.sheet.places.len() - 1);
+        // A row with another separator is one field.
+        let has_two_ends = |text: &str| {
+            let is_row = |(key, rest): (&str, &str)| match fit(bare(key)) {
+                Fit::No => false,
+                Fit::Maybe => !rest.starts_with(' ') && is_number(bare(rest)),
+                Fit::Alike | Fit::Listed => rest.contains(char::is_numeric),
+            };
+            let halves =
+                SEPARATORS.iter().flat_map(|it| [text.split_once(*it), text.rsplit_once(*it)]);
+            halves.flatten().any(|(one, other)| is_row((one, other)) || is_row((other, one)))
+        };
         (is_named && self.has_amount())
             || labels().any(is_label)
+            || (labels().any(|it| fit(it) == Fit::Maybe) && may_be_amount(amount))
+            || (self.only_field().is_some_and(has_two_ends) && !self.is_prose())
             || (has_number()
                 && pieces.clone().any(|it| !it.is_empty() && !is_number(it) && is_label(it)))
     }
@@ -152,8 +177,8 @@ impl Rows<'_> {
     }
 
     /// How many notices there are, if only they follow from here on, set apart by a blank line.
-    fn notices(&self, is_label: IsLabel) -> Option<u64> {
-        if !self.is_notice(is_label) {
+    fn notices(&self, fits: Fits) -> Option<u64> {
+        if !self.is_notice(fits) {
             return None;
         }
         let content = &self.sheet.text.content;
@@ -168,7 +193,7 @@ impl Rows<'_> {
         let mut below = Rows::starting_at(self.sheet, span, self.sheet.separator, self.offset_row);
         for count in 0..MAX_FOOTER_LINES as u64 {
             match below.next_record() {
-                Ok(true) if below.is_notice(is_label) && below.check_quotes().is_ok() => {}
+                Ok(true) if below.is_notice(fits) && below.check_quotes().is_ok() => {}
                 other => return (other == Ok(false)).then_some(count),
             }
         }
@@ -177,7 +202,7 @@ impl Rows<'_> {
 
     /// Whether the row is a single field of words. One that has a label or ends with a number
     /// could be a row of data that has lost its separator, or has another.
-    fn is_notice(&self, is_label: IsLabel) -> bool {
+    fn is_notice(&self, fits: Fits) -> bool {
         let Some(text) = self.only_field().filter(|_| self.sheet.places.len() > 1) else {
             return false;
         };
@@ -187,13 +212,13 @@ impl Rows<'_> {
         let words: Vec<_> = text.split_whitespace().map(bare).collect();
         let Some(last) = words.last() else { return false };
         let is_long = words.len() >= NOTICE_WORDS;
-        let is_prose = match is_label {
-            Some(is_label) => {
+        let is_prose = match fits {
+            Some(fit) => {
                 let has_number = words.iter().any(|word| is_number(word));
                 let named = words.iter().filter(|word| has_number && !is_number(word)).copied();
                 let mut names =
                     text.split(SEPARATORS).map(bare).chain([text, words[0]]).chain(named);
-                words.len() > 1 && !names.any(is_label)
+                words.len() > 1 && !names.any(|name| fit(name).is_label())
             }
             None => is_long,
         };

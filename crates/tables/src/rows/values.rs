@@ -1,7 +1,7 @@
 //! Refuses a field that only stands in for its value, in any column that is read or compared.
 
 use super::Rows;
-use crate::{Error, cells::FieldKind, filter::Filter, unreadable};
+use crate::{Error, cells::FieldKind, filter::Filter, formats::FormatMarks, unreadable};
 use jiff::Timestamp;
 
 impl Rows<'_> {
@@ -47,18 +47,30 @@ impl Rows<'_> {
         }
     }
 
-    /// The field in a wanted column as a workbook shows it, if a format gives a number in it places.
+    /// The field in a wanted column as a workbook shows it, if a format adds to any of its parts.
     pub fn shown(&self, column: usize) -> Option<String> {
-        let padded = |place: &usize| match self.kind_at(*place) {
-            FieldKind::Number(at) => {
-                self.sheet.text.kinds.marks.get(usize::from(at))?.pad(self.at(*place))
-            }
-            _ => None,
-        };
         let parts = &self.sheet.places[column];
-        parts.iter().find_map(padded)?;
-        let parts = parts.iter().map(|at| padded(at).unwrap_or_else(|| self.at(*at).into()));
+        parts.iter().find_map(|at| self.shown_at(*at))?;
+        let parts =
+            parts.iter().map(|at| self.shown_at(*at).unwrap_or_else(|| self.at(*at).into()));
         Some(Vec::from_iter(parts).join("/"))
+    }
+
+    /// The same for any column of the file.
+    pub fn shown_at(&self, place: usize) -> Option<String> {
+        let (marks, field) = (self.marks_at(place)?, self.at(place));
+        match self.kind_at(place) {
+            FieldKind::Affixed(_) => Some(marks.picture.of_text(field)),
+            _ => marks.pad(field).or_else(|| marks.picture.of_number(field)),
+        }
+    }
+
+    /// What a workbook's format prints beside this field.
+    pub fn marks_at(&self, place: usize) -> Option<&FormatMarks> {
+        let (FieldKind::Number(at) | FieldKind::Affixed(at)) = self.kind_at(place) else {
+            return None;
+        };
+        self.sheet.text.kinds.marks.get(usize::from(at))
     }
 
     /// Whether the decimal mark that the options state does not hold for this field.

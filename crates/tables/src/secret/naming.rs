@@ -1,16 +1,20 @@
 //! Puts keys in the place of positions, in a result's tables. A result holds no key, so they come from a file.
 
 use super::{
-    KeyList, Salt,
+    KeyList, Salt, doubts,
     number::{Cleaned, KeyFlaw},
 };
 use crate::{
     Error, Field, Grid, Source, Table,
     roles::check_roles,
-    sheet::{decode, find},
+    rows::Rows,
+    sheet::{
+        decode, find,
+        outside::{check_above, check_unread},
+    },
 };
 use foldhash::HashMap;
-use std::slice;
+use std::{ptr, slice};
 use tidewater_base::Party;
 use tidewater_program::{
     Outcome,
@@ -56,27 +60,54 @@ pub fn label_by_register(
         let all = table.positions().flat_map(|at| numbers(table, at));
         names.extend(all.map(|number| (number, String::new())));
     }
-    let texts = decode(slice::from_ref(register), &[axis.name])?;
+    let mut texts = decode(slice::from_ref(register), &[axis.name])?;
+    texts.iter_mut().for_each(|text| text.secret = Some(axis.name.into()));
     let sheet = find(&texts, &[axis.name])?;
     check_roles(&sheet, &Vec::from_iter(0..sheet.fields.len()), None)?;
     sheet.rows().each(|rows| {
-        let key = match Cleaned::of_row(rows, 0, axis.kind) {
+        let key = Cleaned::of_row(rows, 0, axis.kind).and_then(|key| {
+            match doubts::of_row(rows, 0, &key, axis.kind) {
+                Some(flaw @ KeyFlaw::Formatted) => Err(flaw),
+                _ => Ok(key),
+            }
+        });
+        let key = match key {
             Ok(key) => key,
-            Err(flaw @ KeyFlaw::Respelled) => {
+            Err(flaw @ (KeyFlaw::Respelled | KeyFlaw::Formatted)) => {
                 return Err(rows.error(format!("the {} {}", axis.name, flaw.cause())));
             }
             // No bank can have listed it.
             Err(_) => return Ok(()),
         };
         if let Some(name) = names.get_mut(&salt.number(&key)).filter(|name| name.is_empty()) {
-            *name = rows.field(0).into();
+            *name = rows.spelling(0);
         }
         Ok(())
     })?;
+    // A blank says that the register lacks the key, so no line outside its table may have one.
+    let is_wanted = |rows: &Rows| {
+        let mut fields = (0..rows.width()).map(|at| rows.at(at)).chain([rows.field(0)]);
+        fields.any(|field| {
+            let key = Cleaned::of_field(field, axis.kind);
+            key.is_ok_and(|key| names.get(&salt.number(&key)).is_some_and(String::is_empty))
+        })
+    };
+    check_above(&sheet, is_wanted)?;
+    for other in texts.iter().filter(|text| !ptr::eq(*text, sheet.text)) {
+        check_unread(&sheet, other, is_wanted)?;
+    }
+    // One table's numbers name the same rows in the others.
+    let mut found = HashMap::default();
+    for table in &*tables {
+        for (at, place) in table.key_places() {
+            let name = numbers(table, at).map(|number| &names[&number]).max();
+            found.extend(name.filter(|name| !name.is_empty()).map(|name| (place, name)));
+        }
+    }
     for table in tables {
-        table.label_keys(|table, at, (_, position)| {
-            let name = numbers(table, at).map(|number| &names[&number]).max()?;
-            Some((position, name.clone()))
+        table.label_keys(|table, at, place| {
+            numbers(table, at).next()?;
+            Some((place.1, found.get(&place).map_or(String::new(), |name| name.to_string())))
         });
     }
     Ok(())

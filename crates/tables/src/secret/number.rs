@@ -12,7 +12,7 @@ use tidewater_program::keys::{KeyKind, MOST_NUMBER};
 use unicode_normalization::UnicodeNormalization;
 
 /// Divides a key's parts where one column has them all.
-const DIVIDER: char = '|';
+pub(crate) const DIVIDER: char = '|';
 
 /// A spreadsheet keeps so many digits of a number, and turns the rest into zeros.
 const SHEET_DIGITS: usize = 15;
@@ -46,6 +46,12 @@ pub(crate) enum KeyFlaw {
     Invalid(KeyKind),
     /// A spreadsheet has taken it for a number, and changed it.
     Respelled,
+    /// A workbook shows more of it than it stores.
+    Formatted,
+    Dated,
+    Unpadded,
+    Garbled,
+    OtherParts,
     Total,
     /// The row stands where the table seemed to have ended.
     Stray,
@@ -63,6 +69,24 @@ impl KeyFlaw {
                 "is stored as a float, or as a number that a spreadsheet may have changed, so other \
                  banks may spell it otherwise; store the column as text, and write such a key without \
                  its point"
+            }
+            Self::Formatted => {
+                "is shown by its format with zeros or letters that are not stored; store the column \
+                 as text, as it is shown"
+            }
+            Self::Dated => {
+                "is stored as a date or a time, and may have been typed as something else; store the \
+                 column as text, and write a date like 2030-01-31"
+            }
+            Self::Unpadded => {
+                "is stored as a number, and lacks the zeros that other keys have in front; store the \
+                 column as text"
+            }
+            Self::Garbled => {
+                "has letters that an export has lost or garbled; export the column as text, in UTF-8"
+            }
+            Self::OtherParts => {
+                "has another number of parts than most keys; divide its parts with |"
             }
             Self::Total => {
                 "says that this is a row of totals (if it is a name, give --subtotals none and no --footer)"
@@ -100,8 +124,13 @@ impl Cleaned {
             let is_number = matches!(rows.kind_at(place), FieldKind::Number(_));
             is_number && rows.sheet.text.sheet.is_some() && rows.at(place).len() > SHEET_DIGITS
         };
-        let is_padded = rows.shown(column).is_some_and(|shown| shown != rows.field(column));
-        if is_padded || rows.sheet.places[column].iter().any(is_cut) {
+        let is_padded = |&place: &usize| {
+            let marks = rows
+                .marks_at(place)
+                .filter(|_| matches!(rows.kind_at(place), FieldKind::Number(_)));
+            marks.and_then(|it| it.pad(rows.at(place))).is_some_and(|shown| shown != rows.at(place))
+        };
+        if rows.sheet.places[column].iter().any(|place| is_padded(place) || is_cut(place)) {
             return Err(KeyFlaw::Respelled);
         }
         match &rows.sheet.places[column][..] {
@@ -112,6 +141,10 @@ impl Cleaned {
 
     pub fn of_field(text: &str, kind: KeyKind) -> Result<Self, KeyFlaw> {
         Self::of_parts(text.split(DIVIDER).map(str::trim), kind)
+    }
+
+    pub fn first_part(&self) -> &str {
+        self.0.split(DIVIDER).next().unwrap_or_default()
     }
 
     /// The check digits are those of the first part.
@@ -135,7 +168,7 @@ impl Cleaned {
 }
 
 /// Whether text is like `1.23457E+11`, `1.23457e11` or `4711,00`. Without its signs it would be another key.
-fn is_float(text: &str) -> bool {
+pub(super) fn is_float(text: &str) -> bool {
     const MARKS: [char; 2] = ['.', ','];
     let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
     let text = text.strip_prefix('-').unwrap_or(text);

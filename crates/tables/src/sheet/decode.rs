@@ -25,7 +25,8 @@ pub(crate) fn decode_for<'a>(
     let names = names.map(String::as_str).chain(columns.iter().copied());
     let twins: Arc<[_]> = names.filter(has_twin).map(fold).collect();
     let texts = decode(files, columns)?.into_iter();
-    Ok(texts.map(|text| Text { twins: twins.clone(), ..text }).collect())
+    let secret = declared.secret_axis().map(|axis| Arc::from(axis.name));
+    Ok(texts.map(|text| Text { twins: twins.clone(), secret: secret.clone(), ..text }).collect())
 }
 
 /// Decodes files, and checks that their options name only these columns.
@@ -56,6 +57,7 @@ pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Te
             other_controls: Vec::new(),
             hidden: Arc::default(),
             twins: Arc::default(),
+            secret: None,
             outer_columns: Vec::new(),
         };
         if workbook::is_workbook(&source.bytes) {

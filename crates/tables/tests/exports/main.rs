@@ -12,6 +12,8 @@ mod lines;
 mod lookalikes;
 mod names;
 mod parquet;
+mod saved;
+mod secret;
 mod shapes;
 mod subtotals;
 mod support;
@@ -270,4 +272,30 @@ fn a_gross_has_no_limit_but_the_declared_one() {
     let totals = totals(&program(&source, &[]).unwrap(), format!("k,x\n{rows}"), "").unwrap();
     let sum = format!("4{}", "0".repeat(38));
     assert_eq!([totals.net, totals.gross], [&*sum; 2]);
+}
+
+#[test]
+fn a_label_that_was_saved_with_its_apostrophe_is_read_back() {
+    let signed = catalogue("cell,group,limit\n-100bp,g,5\n'=x,g,5\n=x,g,5\n").unwrap();
+    let book = file("book", "cell,amount\n'-100bp,1\n'=x,2\n", "unknown set-aside");
+    assert_eq!(read_book(&signed, &[], &[book]).unwrap().figures, [100, 200, 0]);
+
+    let secrets = tidewater_base::Secrets::from_seed([1; 32]);
+    let key = tidewater_program::ReaderKey::of(&secrets);
+    let list =
+        ReaderList::read(&Source::new("readers", format!("reader,key\n@sec,{key}\n"))).unwrap();
+    let saved = ReaderList::read_saved(&Source::new("readers", to_csv(&list))).unwrap();
+    assert_eq!(saved.0[0].0.name, "@sec");
+    let further = secret::workbook(&[&format!("reader,key\nsec,{key}"), &format!("fed,{key}")]);
+    assert!(ReaderList::read(&Source::new("readers", further)).is_err());
+}
+
+/// Known issue 232.
+#[test]
+#[should_panic(expected = "another catalogue")]
+fn saved_terms_are_read_back_as_they_were() {
+    let plan = catalogue("cell,group,limit\n-100bp,g,5\n").unwrap();
+    let saved = job_files(plan.job(), &[]).into_iter().find(|(name, _)| name == "catalogue.csv");
+    let again = catalogue(str::from_utf8(&saved.unwrap().1).unwrap()).unwrap();
+    assert!(again.job() == plan.job(), "the saved file is another catalogue");
 }

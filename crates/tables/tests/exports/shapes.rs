@@ -172,3 +172,15 @@ fn blanks_in_the_sample_excuse_no_later_subtotal() {
     assert_eq!(night(&layout, book("400"), ""), Ok("700.00".into()));
     fails(night(&layout, book("300"), ""), "row of totals");
 }
+
+#[test]
+fn a_formats_later_sections_count_too() {
+    let book = |format| formatted(&["cell", "amount"], format);
+    let layout = draft_of(file("sample", book("0.00"), "")).text;
+    fails(night(&layout, book("[<0]0.00;0.00\" Cr\""), ""), "whose format shows");
+    fails(night(USUAL, book("[<0]-0.00;0.00 \u{20ac}"), ""), "must be in USD");
+    fails(night(USUAL, book("0.00;-0.00 \u{20ac}"), ""), "must be in USD");
+    for sound in ["0.00;(0.00);\"nil\"", "[<0](0.00);0.00", "0.00;0.00\" Cr\""] {
+        assert!(night(&layout, book(sound), "").is_ok(), "{sound}");
+    }
+}

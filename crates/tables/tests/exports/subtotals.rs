@@ -133,6 +133,26 @@ fn labels_that_look_like_ids_are_known_by_their_sums() {
 }
 
 #[test]
+fn ids_do_not_excuse_a_sum_after_every_desk() {
+    let third = "T7,871.13|T8,5002.90|T9,5874.03";
+    has_totals(
+        "trade,amount",
+        &format!("{}|{third}", two_desks(["T1", "T2", "T3", "T4", "T5", "T6"])),
+    );
+    reads("trade,amount", "T1,100|T2,200|T3,300|T4,50|T5,70|T6,120|T7,10|T8,30|T9,40", "920.00");
+}
+
+#[test]
+fn a_net_with_the_opposite_side_closes_a_position_only_if_it_has_an_id() {
+    let read = |id: &str| {
+        let rows = format!("Long,T1,1234.56|Long,T2,789.01|Short,{id},2023.57|z:Long,T4,5");
+        outcome(&file("book", book("side,id,amount", &rows).0, "negate side=Short, ignore id"))
+    };
+    assert_eq!(read("T3").as_deref(), Ok("5.00"));
+    assert!(["Saldo", ""].iter().all(|id| read(id).is_err_and(|error| error.contains(TOTALS[0]))));
+}
+
+#[test]
 fn round_subtotals_are_refused_if_every_run_has_one() {
     let desks: [&[u32]; 7] =
         [&[5, 10, 2], &[20, 3], &[1, 25, 50], &[5, 5, 10, 3], &[7], &[3, 5], &[50, 20, 1]];

@@ -1,0 +1,87 @@
+//! Refuses a row of totals that would become a secret key, such as `Gesamtergebnis`.
+//!
+//! A catalogue refuses such a label, and so do check digits. Where any text is a key, only the row's
+//! amount can show what it is, weighed against the rows whose keys could as well be a total's.
+
+use super::{
+    runs::{Found, subtotals_throughout, sums_of_runs, total_of_all},
+    subtotals::refusal,
+    unmarked::{beyond_chance, may_be_total},
+};
+use crate::{Error, ids::Ids, rows::Rows, secret::Wording, sheet::Sheet, sides::Signed};
+
+/// By how much the bar rises for a list of names, so that hardly any sound one is refused.
+const NAME_BITS: f32 = 7.0;
+/// The same for the first and the last row, where a grand total stands.
+const END_BITS: f32 = 1.0;
+
+/// A table's rows that are not zero.
+#[derive(Default)]
+pub(super) struct Named {
+    offsets: Vec<usize>,
+    /// In [fine](crate::rounding::Unrounded::fine) parts.
+    amounts: Vec<i128>,
+    is_negated: Vec<bool>,
+    wordings: Vec<Wording>,
+    /// The rows that repeat the one above, with its key and one more word, as `Acme Total` does.
+    echoes: Vec<usize>,
+    last_key: String,
+}
+
+impl Named {
+    /// `column` has the row's key.
+    pub fn note(&mut self, rows: &Rows, column: usize, Signed { value, is_negated }: Signed) {
+        let (key, amount) = (rows.field(column), value.fine());
+        if amount == 0 {
+            return;
+        }
+        let added = key.strip_prefix(&self.last_key).and_then(|rest| rest.strip_prefix(' '));
+        let is_echo = added.is_some_and(|word| word.chars().all(char::is_alphabetic));
+        self.echoes.extend(
+            (is_echo && self.amounts.last() == Some(&amount)).then_some(self.amounts.len()),
+        );
+        key.clone_into(&mut self.last_key);
+        self.offsets.push(rows.offset);
+        self.amounts.push(amount);
+        self.is_negated.push(is_negated);
+        self.wordings.push(Wording::of(key));
+    }
+
+    pub fn check(&self, sheet: &Sheet, column: usize, ids: &mut Ids) -> Result<(), Error> {
+        if self.wordings.iter().all(|own| *own == Wording::Code) {
+            return Ok(());
+        }
+        let mut bits = vec![0f32; self.amounts.len()];
+        let mut raise = |own: Found| bits[own.at] = own.bits.max(bits[own.at]);
+        sums_of_runs(&self.amounts, |at| self.is_negated[at], |_| false, &mut raise);
+        subtotals_throughout(&self.amounts).into_iter().for_each(raise);
+        // Ids take another pass, which most tables are spared.
+        let first = self
+            .first_total(&bits, |_| true)
+            .and_then(|_| self.first_total(&bits, |at| may_be_total(ids.of(self.offsets[at]))));
+        first.map_or(Ok(()), |at| Err(refusal(sheet, sheet.places[column][0], self.offsets[at])))
+    }
+
+    /// `bits` has the evidence that each row sums a run. `lacks_id` says whether its other columns leave it open.
+    fn first_total(&self, bits: &[f32], mut lacks_id: impl FnMut(usize) -> bool) -> Option<usize> {
+        let len = self.amounts.len();
+        let open = Vec::from_iter(
+            (0..len).filter(|at| self.wordings[*at] != Wording::Code && lacks_id(*at)),
+        );
+        let of_all = total_of_all(&self.amounts)
+            .filter(|own| [0, len - 1].contains(&own.at) && open.contains(&own.at));
+        let is_marked = |at: &usize| self.wordings[*at] == Wording::Marked;
+        let is_sum = |at: &usize| bits[*at] > 0.0 || self.echoes.binary_search(at).is_ok();
+        // Firms may be called so too, and a few of them have round sums by chance.
+        let (sums, others): (Vec<_>, Vec<_>) =
+            open.iter().copied().filter(is_marked).partition(is_sum);
+        let marked = sums.first().copied().filter(|_| sums.len() >= others.len());
+        // The only name among codes stands out as much, where it totals them all.
+        let odd = of_all.filter(|_| open.len() == 1 && len > 3).map(|own| own.at);
+        let choices = if open.len() * 2 < len { 0.0 } else { NAME_BITS };
+        let found = Vec::from_iter(open.iter().map(|&at| Found { at, bits: bits[at] }));
+        (marked.or(odd))
+            .or_else(|| beyond_chance(Vec::from_iter(of_all), 2, END_BITS))
+            .or_else(|| beyond_chance(found, open.len(), choices))
+    }
+}
