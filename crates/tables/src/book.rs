@@ -182,14 +182,20 @@ fn read(
         let axes = input.array.axes.len();
         for (part, sheet) in sheets.iter().enumerate() {
             passed_over += check_above(sheet, |rows| may_be_entry(rows, keys, axes))?;
+            let own = files.iter().position(|file| ptr::eq(file, sheet.text.source));
+            let layout = own.and_then(|at| layouts[at].as_ref());
+            let shape = layout.map_or(&unpinned, |layout| &layout.shape);
+            let read = entries.add(part, shape, &mut book.rejects)?;
             for other in unread.iter().filter(|other| ptr::eq(other.source, sheet.text.source)) {
                 // The job's own tables have labels and numbers too, but only in their own columns.
                 let public = public_places(other);
                 let goes_on = |rows: &Rows| {
                     let has_amount = rows.amounts().any(|at| !public.contains(&at));
+                    let may_be_row =
+                        || may_have_a_key(rows, keys) && !is_count(rows, axes, read.rows);
                     axes > 0
                         && has_amount
-                        && (is_entry(rows, keys, axes) || may_have_a_key(rows, keys))
+                        && (is_entry(rows, keys, axes) || (!demands.was_filed && may_be_row()))
                 };
                 // Its own header may have the key's columns in other places.
                 let key = &columns(&input.array)[..axes];
@@ -205,10 +211,6 @@ fn read(
                 }
             }
             unread_sheets.extend_from_slice(&sheet.text.hidden);
-            let own = files.iter().position(|file| ptr::eq(file, sheet.text.source));
-            let layout = own.and_then(|at| layouts[at].as_ref());
-            let shape = layout.map_or(&unpinned, |layout| &layout.shape);
-            let read = entries.add(part, shape, &mut book.rejects)?;
             if let Some(code) = demands.currency.filter(|_| layout.is_none()) {
                 check_known(sheet, &input.array.name, read.seen.open_marks(), code)?;
             }
@@ -410,10 +412,16 @@ fn may_be_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
 fn may_be_whole_entry(rows: &Rows, keys: &Keys, column: usize, count: u64) -> bool {
     let amount = &*rows.number_at(rows.sheet.places[column][0]);
     let may_be_key = keys.may_name(rows);
-    let is_count = amount.parse() == Ok(count) && !(may_be_key && count == 1);
-    let is_detail = is_count || Moment::of(amount, None).is_some();
+    let is_detail = is_count(rows, column, count)
+        || (count == 1 && amount == "1" && !may_be_key)
+        || Moment::of(amount, None).is_some();
     rows.fills_the_header()
         && is_number(amount)
         && !is_detail
         && (may_be_key || !is_set_apart(rows))
+}
+
+/// Whether a line's amount is the count of a table's rows, and no flag.
+fn is_count(rows: &Rows, column: usize, count: u64) -> bool {
+    count != 1 && rows.number_at(rows.sheet.places[column][0]).parse() == Ok(count)
 }

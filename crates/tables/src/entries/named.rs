@@ -80,7 +80,12 @@ impl Named {
         let odd = of_all.filter(|_| open.len() == 1 && len > 3).map(|own| own.at);
         let choices = if open.len() * 2 < len { 0.0 } else { NAME_BITS };
         let found = Vec::from_iter(open.iter().map(|&at| Found { at, bits: bits[at] }));
-        (marked.or(odd))
+        // A pivot table repeats each key that has one row, in any language. Flags repeat by themselves.
+        let echoes =
+            Vec::from_iter(self.echoes.iter().copied().filter(|at| open.binary_search(at).is_ok()));
+        let vary = echoes.iter().any(|at| self.amounts[*at] != self.amounts[echoes[0]]);
+        let echoed = echoes.first().copied().filter(|_| vary && echoes.len() * 3 >= len);
+        (marked.or(odd).or(echoed))
             .or_else(|| beyond_chance(Vec::from_iter(of_all), 2, END_BITS))
             .or_else(|| beyond_chance(found, open.len(), choices))
     }

@@ -141,10 +141,6 @@ impl Rows<'_> {
         let is_name = |label: &str| !is_total(label.trim_matches(['/', DIVIDER]));
         let is_named = self.sheet.places.len() == 1 || labels().any(is_name);
         let is_label = |text: &str| fit(text).is_label();
-        // A line such as `Printed,2030-01-31` has no amount, however faulty.
-        let may_be_amount = |it: &str| {
-            !it.is_empty() && Moment::of(it, None).is_none_or(|it| it.may_be_code) && !has_clock(it)
-        };
         let amount = self.field(self.sheet.places.len() - 1);
         // A row with another separator is one field.
         let has_two_ends = |text: &str| {
@@ -232,6 +228,16 @@ impl Rows<'_> {
         let mut filled = (0..self.width()).map(|at| self.at(at)).filter(|own| !own.is_empty());
         filled.next().filter(|_| filled.next().is_none())
     }
+}
+
+/// Whether a field may be an amount or a flag, however faulty. A date is none, nor is a person's name.
+fn may_be_amount(field: &str) -> bool {
+    let is_name = field.len() > "False".len()
+        && field.starts_with(char::is_uppercase)
+        && field.contains(char::is_lowercase)
+        && !field.contains(char::is_numeric);
+    let is_date = Moment::of(field, None).is_some_and(|it| !it.may_be_code) || has_clock(field);
+    !field.is_empty() && !is_name && !is_date
 }
 
 /// Whether text is divided as a row is. In a sentence a space follows each such sign, and none sets

@@ -4,7 +4,7 @@
 //! digits and the book's other keys can say what one looks like.
 
 use super::number::{Cleaned, DIVIDER, KeyFlaw};
-use crate::{entries::mark, rows::Fit, words::is_total};
+use crate::{days::Moment, entries::mark, rows::Fit, words::is_total};
 use foldhash::HashSet;
 use tidewater_program::keys::KeyKind;
 
@@ -39,6 +39,7 @@ impl Likeness {
             }
             (_, KeyKind::Lei | KeyKind::Iban) => Fit::No,
             _ if self.shapes.contains(&shape(text)) => Fit::Alike,
+            _ if Moment::of(text, None).is_some_and(|it| !it.may_be_code) => Fit::No,
             _ if self.has_names || has_digit(text) || text.contains(DIVIDER) => Fit::Maybe,
             _ => Fit::No,
         }

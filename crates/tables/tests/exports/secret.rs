@@ -83,7 +83,7 @@ fn a_key_outside_the_table_is_not_left_out() {
         }
         fails(read(kind, format!("{last},1\n\n{table}"), ""), "header is on line 3");
         fails(read(kind, format!("{last},1\nparty,amount\n{one},1\n"), ""), "header is on line 2");
-        let notes = "Notes\nExported by,Treasury\nRows,of all desks,2";
+        let notes = "Notes\nExported by,Treasury\nRows,2\n2030-01-30,17";
         assert!(read(kind, workbook(&[&format!("Our list\nRows,2\n{table}"), notes]), "").is_ok());
     }
     let table = "Seller,Number,amount\nAcme,1001,5\n";
@@ -101,7 +101,7 @@ fn a_last_row_with_a_faulty_amount_is_no_footer() {
             fails(read(kind, book, "footer skip"), "line 4");
         }
         let footer =
-            "Total,123.75\nPrinted,2030-01-31\nChecked by:,J. Smith\nEnd of report\nPage 1 of 1\n";
+            "Total,123.75\nPrinted,2030-01-31\nChecked by,J. Smith\nEnd of report\nPage 1 of 1\n";
         assert!(read(kind, format!("{table}{footer}"), "footer skip").is_ok(), "{one}");
     }
     let printed = format!("party,amount\n{},1\n\nFR14 2004 1010 0505 0001 3M02 606\n", IBANS[0]);
@@ -130,6 +130,7 @@ fn a_row_of_totals_is_no_key_in_any_language() {
     for pivot in [
         "Acme A,100\nAcme B,200\nAcme Total,300\nOrbit,40\n",
         "Acme,100\nAcme Total,100\n",
+        "4711,100\n4711 Ergebnis,100\n4712,250\n4712 Ergebnis,250\n",
         "I-1,1204.17\nI-2,310.66\nNord Ergebnis,1514.83\nI-3,77.09\nI-4,15.51\nI-5,4.99\n",
     ] {
         fails(figures(format!("party,amount\n{pivot}"), ""), "row of totals");
