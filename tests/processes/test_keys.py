@@ -232,7 +232,7 @@ def test_a_published_series_labels_by_its_layout_also_after_a_lost_disk(
     consortium.file(name := utc("invoices-%F", noon), nodes, book)
     clock.move(noon + 60)
     each(lambda node: node.ok("result", name, "--wait"), nodes)
-    wanted = "bank,invoice,twice\nalder,Zenith/INV-7,1\nalder,Orbital/8,0\n"
+    wanted = "bank,invoice,twice\nalder,Zenith|INV-7,1\nalder,Orbital|8,0\n"
     assert alder.ok("result", name, "--table", "invoices", "--book", book) == wanted
     restore(alder)
     alder.ok("recover", "--key", key_of(alder))
