@@ -1,5 +1,7 @@
 # The daily job is one command
 
+Since 0.6.1, [a night that no bank approved opens for waiting books](bugs/hidden-night-never-opened.md).
+
 ## The problem
 
 With 0.3.0 a bank's script had to work out the night's name, retry on exit code 4 before the order's approval, give up on the same code after the cut-off, file again after a fallback,

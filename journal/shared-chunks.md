@@ -1,5 +1,7 @@
 # A catalogue is stored once
 
+What this says of damage was not all true until 0.6.1: see [mending damage](mending-damage.md).
+
 How deposits begin, cross a change of roster and are bounded [has since changed](deposits.md).
 
 ## The problem

@@ -213,6 +213,7 @@ impl Submit {
         let bytes = files.iter().map(|file| file.bytes.len()).sum();
         let start = Instant::now();
         let (early, pause) = (Cell::new(None::<(Problem, Instant)>), Cell::new(RESEND[0]));
+        let was_away = Cell::new(false);
         let send = |node: &Client| {
             let marked = self.mark.as_ref().map_or(Resent::No, Mark::read);
             let is_same = self.taken.get() == Some(revision);
@@ -225,14 +226,17 @@ impl Submit {
                     Ok(progress) => {
                         matches!(progress, Progress::Running(it) if !it.approved && it.phase <= Phase::Open)
                     }
-                    // Why the night is not there may have changed since.
+                    // Why the night is not there may have changed since. A missed one opens only for books.
                     Err(ClientError::Refused(newer))
                         if newer.code == Code::NotYet && refusal.may_count.is_none() =>
                     {
-                        *refusal = newer;
-                        true
+                        let is_same = std::mem::replace(refusal, newer).message == refusal.message;
+                        is_same && !was_away.take()
                     }
-                    Err(error) => error.is_transient(),
+                    Err(error) => {
+                        was_away.set(true);
+                        error.is_transient()
+                    }
                 };
                 if Instant::now() < due || refusal.code == Code::NotYet && is_early(&mut refusal) {
                     early.set(Some((Problem::clone(&refusal), due)));

@@ -1,6 +1,7 @@
 //! Brings back the bank's records after a lost disk. The secret key stays in this process.
 
 use crate::{
+    binary::refuse_outdated,
     context::{Context, Patience, listed},
     failure::Kind,
     progress::{await_readiness, lost_results, unfetched_results, unserved_results},
@@ -14,7 +15,10 @@ use std::{
     thread,
 };
 use tidewater_folder::RecoverySecrets;
-use tidewater_node::api::{Code, Readiness, RecordKind, SealedRecord, Status};
+use tidewater_node::{
+    Client, ClientError,
+    api::{Code, Readiness, RecordKind, SealedRecord, Status},
+};
 use zeroize::Zeroizing;
 
 /// How many nights and orders an error names.
@@ -56,6 +60,8 @@ struct Outcome {
     closed: Vec<SealedRecord>,
     /// How many more it does not open, and need not.
     resealed: usize,
+    /// The orders whose tables the node is still fetching. They hold up no other record.
+    deferred: Vec<Opened>,
 }
 
 /// Records of one kind that go to the node together.
@@ -69,6 +75,17 @@ impl Opened {
     fn has_room(&self, len: usize) -> bool {
         let bytes = self.plain.iter().map(|it| it.len()).sum::<usize>();
         self.records.len() < BATCH.0 && bytes + len <= BATCH.1
+    }
+
+    /// Gives the code of the node's refusal, if it will never take these.
+    fn send(&self, node: &Client) -> Result<Option<Code>, ClientError> {
+        let body = Zeroizing::new(Vec::from_iter(self.plain.iter().map(|it| &it[..])).concat());
+        match node.restore_record(&body) {
+            Err(error) if matches!(error.code(), Some(Code::Closed | Code::Conflict)) => {
+                Ok(error.code())
+            }
+            answer => answer.map(|()| None),
+        }
     }
 }
 
@@ -85,7 +102,7 @@ impl Recover {
     /// the node has caught up. Another member may then lose its disk.
     pub fn run(self, context: &Context) -> Result<()> {
         let secrets = self.key.as_deref().map(RecoverySecrets::read).transpose()?;
-        let records = context.insist(&self.patience, |node| node.records())?;
+        let records = self.insist(context, |node| node.records())?;
         let (mut outcome, mut text) = (Outcome::default(), String::new());
         if let Some((secrets, key)) = secrets.as_ref().zip(self.key.as_deref()) {
             // A leaver that has yet to hear a quorum lists only the books on its own disk.
@@ -94,17 +111,21 @@ impl Recover {
             let may_have_more = !records.is_empty() && records.iter().all(is_book);
             self.bring_back(context, secrets, records, &mut outcome)?;
             if may_have_more {
-                let mut rest = context.insist(&self.patience, |node| node.records())?;
+                let mut rest = self.insist(context, |node| node.records())?;
                 rest.retain(|it| !is_book(it));
                 self.bring_back(context, secrets, rest, &mut outcome)?;
+            }
+            for order in std::mem::take(&mut outcome.deferred) {
+                let refusal = self.insist(context, |node| order.send(node))?;
+                outcome.note(order, refusal);
             }
             text = outcome.judge(key, &context.ask(|node| node.status())?)?;
         }
         if self.reseal {
             context.decide(&self.patience, |node| node.reseal_records(self.give_up))?;
         }
-        let records = context.insist(&self.patience, |node| node.records())?;
-        let status = context.insist(&self.patience, |node| node.status())?;
+        let records = self.insist(context, |node| node.records())?;
+        let status = self.insist(context, |node| node.status())?;
         if let Some(advice) = other_keys(&status, &records) {
             return Err(Kind::Refused.because(format!("{text}But {advice}")));
         }
@@ -123,6 +144,7 @@ impl Recover {
         if self.reseal {
             text += "A quorum has all the bank's records under the keys in keys/recovery.pub. ";
         }
+        refuse_outdated(&status)?;
         let status = await_readiness(context, &self.patience, Readiness::CaughtUp)?;
         if !status.has_left() {
             text += "The node has caught up. ";
@@ -133,6 +155,22 @@ impl Recover {
             return Err(Kind::Refused.because(format!("{text}But {lost}")));
         }
         context.print(&json!({ "recovered": count(&outcome.back) }), text)
+    }
+
+    /// Repeats a request until it is answered, unless the node can learn nothing more without its owner.
+    fn insist<T>(
+        &self,
+        context: &Context,
+        request: impl Fn(&Client) -> Result<T, ClientError>,
+    ) -> Result<T> {
+        let answer = context.insist(&self.patience, |node| match request(node) {
+            Err(error) if error.is_transient() => {
+                let refusal = node.status().ok().and_then(|it| refuse_outdated(&it).err());
+                refusal.map(Err).ok_or(error)
+            }
+            answer => answer.map(Ok),
+        });
+        answer.flatten()
     }
 
     /// Opens each record, and hands the node what it holds.
@@ -173,7 +211,7 @@ impl Recover {
     /// Each record's bytes, unless the bank has discarded it since it was listed.
     fn fetch(&self, context: &Context, records: &[SealedRecord]) -> Vec<Result<Option<Vec<u8>>>> {
         let fetch = |record: &SealedRecord| {
-            context.insist(&self.patience, |node| match node.record(&record.id) {
+            self.insist(context, |node| match node.record(&record.id) {
                 Err(error) if error.code() == Some(Code::NotFound) => Ok(None),
                 answer => answer.map(Some),
             })
@@ -185,26 +223,29 @@ impl Recover {
     }
 
     fn hand_over(&self, context: &Context, opened: Opened, outcome: &mut Outcome) -> Result<()> {
-        if opened.records.is_empty() {
-            return Ok(());
-        }
-        let body = Zeroizing::new(Vec::from_iter(opened.plain.iter().map(|it| &it[..])).concat());
-        let refusal = context.insist(&self.patience, |node| match node.restore_record(&body) {
-            Err(error) if matches!(error.code(), Some(Code::Closed | Code::Conflict)) => {
-                Ok(error.code())
-            }
-            answer => answer.map(|()| None),
-        })?;
-        match refusal {
-            None => outcome.back.extend(opened.records),
-            Some(Code::Closed) => outcome.spent.extend(opened.records),
-            Some(_) => outcome.lost.extend(opened.records),
+        let Some(first) = opened.records.first() else { return Ok(()) };
+        let may_wait = first.kind == RecordKind::Order;
+        let sent = self.insist(context, |node| match opened.send(node) {
+            Err(error) if may_wait && error.code() == Some(Code::Unavailable) => Ok(None),
+            answer => answer.map(Some),
+        });
+        match sent? {
+            Some(refusal) => outcome.note(opened, refusal),
+            None => outcome.deferred.push(opened),
         }
         Ok(())
     }
 }
 
 impl Outcome {
+    fn note(&mut self, opened: Opened, refusal: Option<Code>) {
+        match refusal {
+            None => self.back.extend(opened.records),
+            Some(Code::Closed) => self.spent.extend(opened.records),
+            Some(_) => self.lost.extend(opened.records),
+        }
+    }
+
     /// Says what is back, or fails with what is not.
     fn judge(&self, key: &Path, status: &Status) -> Result<String> {
         let done = describe(&count(&self.back));
@@ -216,12 +257,14 @@ impl Outcome {
                 key.display(),
                 name(&self.closed),
             )
-        } else if !self.lost.is_empty() {
+        } else if self.lost.iter().any(|it| it.kind != RecordKind::Order)
+            || !self.lost.is_empty() && status.lost_orders.is_empty()
+        {
             let lost = name(&self.lost);
             format!("the node could not put back {lost}, so only a backup of data/ has them")
         } else if !status.lost_orders.is_empty() {
             format!(
-                "no member holds the order for {}, so set it again",
+                "no member holds the order for {}, so set it again with a higher --revision",
                 listed(&status.lost_orders)
             )
         } else if self.back.is_empty() && self.spent.is_empty() && self.resealed == 0 {

@@ -1,7 +1,12 @@
 //! Faults that must cost time, and never an answer.
 
-use crate::support::{Run, Running, TIDEWATER, broken, eventually};
-use std::{fs, io::Read, process::Command, process::Stdio};
+use crate::support::{Run, Running, TIDEWATER, broken};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Command,
+    process::Stdio,
+};
 
 #[test]
 fn every_promise_holds_under_mixed_faults_and_the_death_of_all_clients() {
@@ -77,7 +82,7 @@ fn a_node_that_cannot_write_stops_and_loses_nothing() {
 }
 
 #[test]
-fn a_damaged_file_stops_the_node_with_its_name() {
+fn a_damaged_index_of_the_engine_is_named_and_made_anew() {
     let run = Run::plan("--banks 4 --nights 1 --cells 100 --seed 6");
     run.finish();
     let folder = run.path("nodes/bank-000");
@@ -94,8 +99,11 @@ fn a_damaged_file_stops_the_node_with_its_name() {
     let mut command = Command::new(TIDEWATER);
     let mut node =
         Running(command.arg("-C").arg(folder).arg("node").stderr(Stdio::piped()).spawn().unwrap());
-    assert!(!eventually(|| node.0.try_wait().unwrap()).success());
-    let mut log = String::new();
-    node.0.stderr.take().unwrap().read_to_string(&mut log).unwrap();
+    let lines = BufReader::new(node.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let log = String::from_iter(lines.take_while(|line| !line.contains("listening")));
     assert!(log.contains("engine/index is missing or damaged"), "{log}");
+    assert!(
+        log.contains("erased a damaged store") && node.0.try_wait().unwrap().is_none(),
+        "{log}"
+    );
 }

@@ -11,10 +11,11 @@ from zipfile import ZipFile
 from zoneinfo import ZoneInfo
 
 import pytest
-from clock import Clock
+from clock import Clock, before_noon
 from codes import REFUSED, TIMEOUT, UNAVAILABLE
-from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, soon, start
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
 from manual import blocks
+from steps import everyone
 from test_recovery import recover, rotate_and_erase, wipe
 
 import tidewater
@@ -312,31 +313,28 @@ def test_a_result_that_is_to_come_and_one_that_never_will_have_two_codes(
     assert soon(lambda: alder.run("result", "monday").returncode == REFUSED, PATIENCE)
 
 
-def test_a_night_that_no_bank_approved_in_time_is_named_with_the_step_that_runs_it(
-    consortium: Consortium,
+@both
+def test_a_night_that_an_outage_hid_opens_once_two_banks_have_a_book_waiting(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, client: str
 ) -> None:
-    alder, birch, *_ = nodes = consortium.found()
-    book, cutoff = consortium.book("300.00"), soon_in(90)
-    name, step = set_order(consortium, nodes, cutoff), "the same new `--cutoff`"
-    said = consortium.write("said.txt", "")
-    with said.open("w") as stderr:
-        early = subprocess.Popen(alder.command("submit", name, book), stderr=stderr)
-    try:
-        assert soon(lambda: "at the earliest" in said.read_text(), PATIENCE)
-        each(Node.kill, nodes)
-        assert soon(lambda: datetime.now(UTC) > cutoff, 90)
-        start(nodes)
+    clock, noon = before_noon(monkeypatch, consortium.root)
+    alder, birch, *others = nodes = consortium.found()
+    everyone(nodes, *order("night", noon), *consortium.clearing)
+    book, name, step = consortium.book("300.00"), utc("night-%F", noon), "opens late once"
+    early = Job(client, alder, book, "--session", name)
+    clock.jump(noon + 600, nodes)
 
-        for client in ("command", "python"):
-            Job(client, birch, book, "--timeout", 5).ends(UNAVAILABLE, step)
-        assert soon(lambda: step in said.read_text(), PATIENCE)
-        assert f"no approval in time for {name}" in birch.ok("status")
+    # Neither one bank's book nor a look at the night opens it.
+    assert soon(lambda: all(step in node.answer("status").stdout for node in nodes), PATIENCE)
+    each(lambda node: node.run("watch", name, "--timeout", 3), nodes)
+    assert not any(node.session(name) for node in nodes)
 
-        terms = [*consortium.clearing, "--cutoff", f"{soon_in(600).astimezone(UTC):%FT%TZ}"]
-        each(lambda node: node.ok("approve", name, *terms, "--yes"), nodes)
-        assert early.wait(PATIENCE) == 0, said.read_text()
-    finally:
-        early.kill()
+    late = Job(client, birch, book, "--session", name)
+    everyone(nodes, "watch", name, "--until", "open")
+    consortium.file(name, others)
+    early.ends(0)
+    late.ends(0)
+    assert [it["cutoff_unix_s"] for it in alder.json("results")] == [noon]
     assert "no approval in time" not in birch.ok("status")
 
 

@@ -200,10 +200,7 @@ def test_a_breach_stays_unconfirmed_if_the_disk_is_lost_right_after_the_discard(
     alder.lose_disk()
     assert soon(lambda: all(it.run("result", "night-1").returncode for it in others), PATIENCE)
     start([alder])
-    done = alder.answer("recover", "--key", alder.folder / "keys/recovery.secret")
-    # The disk may have gone before the peers had the discard's record. That night is then missed.
-    named = set(re.findall(r"night-\d", done.stderr))
-    assert done.returncode == 0 or (done.returncode, named) == (REFUSED, {"night-1"}), done
+    alder.ok("recover", "--key", alder.folder / "keys/recovery.secret")
     assert changes(alder, "night-2") == {"unconfirmed"}
 
 

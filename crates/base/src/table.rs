@@ -79,6 +79,13 @@ impl<A: Key, B: Key> Key for (A, B) {
 /// The values of a table that holds bulk bytes, which are stored as they are.
 pub enum Raw {}
 
+/// Marks a table whose values only make sense together with others. Damage to one fails the disk.
+pub enum Vital {}
+
+/// Marks a table whose values can be had again, or done without. It has no `get`, so that no reader lets damage to
+/// one fail the disk. See [`Disk::salvage`].
+pub enum Mendable {}
+
 /// A map from `K` to `V` on a disk. Raise its version whenever the encoding of either changes.
 ///
 /// ```
@@ -92,28 +99,28 @@ pub enum Raw {}
 /// disk.commit()?;
 /// # Ok::<(), tidewater_base::DiskError>(())
 /// ```
-pub struct Table<K, V> {
+pub struct Table<K, V, Damage = Vital> {
     name: &'static str,
     version: u32,
     secret: bool,
-    entry: PhantomData<fn(K) -> V>,
+    entry: PhantomData<fn(K, Damage) -> V>,
 }
 
-impl<K, V> Clone for Table<K, V> {
+impl<K, V, D> Clone for Table<K, V, D> {
     fn clone(&self) -> Self {
         *self
     }
 }
 
-impl<K, V> Copy for Table<K, V> {}
+impl<K, V, D> Copy for Table<K, V, D> {}
 
-impl<K: Key, V> fmt::Display for Table<K, V> {
+impl<K: Key, V, D> fmt::Display for Table<K, V, D> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}@{}", self.stem(&()), self.version)
     }
 }
 
-impl<K: Key, V> Table<K, V> {
+impl<K: Key, V, D> Table<K, V, D> {
     /// A table whose removed values may linger in the disk's files.
     pub const fn public(name: &'static str, version: u32) -> Self {
         Self { name, version, secret: false, entry: PhantomData }
@@ -132,16 +139,6 @@ impl<K: Key, V> Table<K, V> {
     /// Where an entry lies on the disk.
     pub fn path(&self, key: &K) -> String {
         format!("{}@{}", self.stem(key), self.version)
-    }
-
-    /// The encoded value at `key`.
-    pub fn get_bytes(&self, disk: &mut dyn Disk, key: &K) -> Option<Bytes> {
-        self.contains(disk, key).then(|| disk.get(&self.path(key)))?
-    }
-
-    /// The encoded value at `key`, unless it is damaged. See [`Disk::salvage`].
-    pub fn salvage_bytes(&self, disk: &mut dyn Disk, key: &K) -> Option<Bytes> {
-        self.contains(disk, key).then(|| disk.salvage(&self.path(key)))?
     }
 
     /// Sets the encoded value at `key`.
@@ -200,7 +197,7 @@ impl<K: Key, V> Table<K, V> {
     }
 }
 
-impl<A: Key, B: Key, V> Table<(A, B), V> {
+impl<A: Key, B: Key, V, D> Table<(A, B), V, D> {
     /// The second half of each key whose first is `head`, in ascending order.
     pub fn keys_under(&self, disk: &mut dyn Disk, head: &A) -> Vec<B> {
         self.list(disk, head)
@@ -212,17 +209,37 @@ impl<A: Key, B: Key, V> Table<(A, B), V> {
     }
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
+impl<K: Key, V> Table<K, V, Vital> {
+    /// The encoded value at `key`.
+    pub fn get_bytes(&self, disk: &mut dyn Disk, key: &K) -> Option<Bytes> {
+        self.contains(disk, key).then(|| disk.get(&self.path(key)))?
+    }
+
     /// The value at `key`.
-    pub fn get(&self, disk: &mut dyn Disk, key: &K) -> Option<V> {
+    pub fn get(&self, disk: &mut dyn Disk, key: &K) -> Option<V>
+    where
+        V: Serialize + DeserializeOwned,
+    {
         self.get_bytes(disk, key).and_then(|bytes| self.decode(disk, key, &bytes))
     }
+}
 
-    /// The value at `key`, unless it is damaged. See [`Disk::salvage`].
-    pub fn salvage(&self, disk: &mut dyn Disk, key: &K) -> Option<V> {
-        self.salvage_bytes(disk, key).and_then(|bytes| self.decode(disk, key, &bytes))
+impl<K: Key, V> Table<K, V, Mendable> {
+    /// The encoded value at `key`, unless it is damaged.
+    pub fn salvage_bytes(&self, disk: &mut dyn Disk, key: &K) -> Option<Bytes> {
+        self.contains(disk, key).then(|| disk.salvage(&self.path(key)))?
     }
 
+    /// The value at `key`, unless it is damaged.
+    pub fn salvage(&self, disk: &mut dyn Disk, key: &K) -> Option<V>
+    where
+        V: Serialize + DeserializeOwned,
+    {
+        self.salvage_bytes(disk, key).and_then(|bytes| self.decode(disk, key, &bytes))
+    }
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned, D> Table<K, V, D> {
     fn decode(&self, disk: &mut dyn Disk, key: &K, bytes: &[u8]) -> Option<V> {
         let value = codec::decode(bytes);
         if value.is_none() {

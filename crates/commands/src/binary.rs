@@ -10,9 +10,12 @@ use std::{
     os::unix::{ffi::OsStrExt, process::CommandExt},
     path::{Path, PathBuf},
     process::Command,
+    thread,
+    time::{Duration, Instant},
 };
-use tidewater_api::Planned;
+use tidewater_api::{Planned, Readiness, Status};
 use tidewater_base::Manifest;
+use tidewater_client::Client;
 use tidewater_filer::Filer;
 use tidewater_folder::{
     Folder,
@@ -64,7 +67,16 @@ pub fn choose() -> Result<()> {
                 format!("{} is release {own}; install release {chosen} there", path.display());
             Err(Kind::Failed.because(cause))
         }
-        Some(chosen) => Err(run(chosen, arguments)),
+        Some(chosen) => {
+            let is_key = |word: &OsString| word.as_bytes().starts_with(b"--key");
+            if chosen < own
+                && arguments.iter().any(|it| it == "recover")
+                && arguments.iter().any(is_key)
+            {
+                refuse_once_outdated(&bank)?;
+            }
+            Err(run(chosen, arguments))
+        }
         None => Ok(()),
     }
 }
@@ -76,6 +88,42 @@ fn is_beyond_release_6(arguments: &[OsString], folder: &Path) -> bool {
     is("night")
         || is("allow") && arguments.iter().any(names_floor)
         || is("submit") && Filer::open(folder).is_ok_and(|it| it.check_floorless().is_err())
+}
+
+/// Refuses to wait for a node that has missed a switch, and will not follow it until its owner stages the release.
+pub fn refuse_outdated(status: &Status) -> Result<()> {
+    let upgrade = &status.upgrade;
+    let may_follow = upgrade.staged_here || upgrade.is_checking;
+    match upgrade.next.filter(|_| status.readiness == Readiness::Outdated && !may_follow) {
+        None => Ok(()),
+        Some(Manifest { release, version, .. }) => Err(Kind::Outdated.because(format!(
+            "the other banks have switched to release {release} ({version}), which this folder has not \
+             staged. Install it, run `tidewater upgrade stage {release}`, and repeat this command"
+        ))),
+    }
+}
+
+/// The same for the `recover` of release 6, which would wait for ever. A restored node soon hears how things stand.
+fn refuse_once_outdated(bank: &Folder) -> Result<()> {
+    const STARTING: Duration = Duration::from_secs(5);
+    const JOINING: Duration = Duration::from_secs(30);
+    let (node, began) = (Client::for_folder(bank).within(STARTING), Instant::now());
+    loop {
+        let patience = match node.status() {
+            Ok(status) if status.readiness == Readiness::Outdated => {
+                return refuse_outdated(&status);
+            }
+            Ok(status) if status.readiness >= Readiness::Active || status.has_left() => {
+                return Ok(());
+            }
+            Ok(_) => JOINING,
+            Err(_) => STARTING,
+        };
+        if began.elapsed() >= patience {
+            return Ok(());
+        }
+        thread::sleep(STARTING / 50);
+    }
 }
 
 /// Replaces this process with a release's binary, or says why not. No such failure exits with 2, after

@@ -30,12 +30,12 @@ macro_rules! pin {
 }
 
 /// Checks a table's name, version, secrecy, key and value.
-pub fn table<K: Key, V: DeserializeOwned>(table: Table<K, V>) {
+pub fn table<K: Key, V: DeserializeOwned, D>(table: Table<K, V, D>) {
     check_table(table, &layout::of::<V>());
 }
 
 /// [`table`] for one whose values are bytes.
-pub fn raw<K: Key>(table: Table<K, Raw>) {
+pub fn raw<K: Key, D>(table: Table<K, Raw, D>) {
     check_table(table, "raw bytes\n");
 }
 
@@ -54,7 +54,7 @@ pub fn frozen<T: DeserializeOwned>(name: &str) {
     );
 }
 
-fn check_table<K: Key, V>(table: Table<K, V>, value: &str) {
+fn check_table<K: Key, V, D>(table: Table<K, V, D>, value: &str) {
     let words = type_name::<K>().split_inclusive(['(', ' ']);
     let key: String = words.filter_map(|path| path.rsplit("::").next()).collect();
     check(&table_file(table.name()), &format!("{table}, by {key}\n{value}"));

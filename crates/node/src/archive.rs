@@ -12,25 +12,37 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_base::{Digest, Disk, DiskError, Key, Party, Release, Table};
+use tidewater_base::{Digest, Disk, DiskError, Key, Mendable, Party, Release, Table};
 use tidewater_protocol::{
     Accusation,
     archive::{self, LISTING, Listed, Place, Stored},
 };
 use tidewater_store::{Owner, Store, StoreDisk, StoreError, released};
+use tokio::sync::Notify;
 
 pub(crate) const EPOCHS: Table<(), Vec<Epoch>> = Table::public("terms", 4);
 pub(crate) const APPROVED: Table<(), Epoch> = Table::public("approved", 4);
 /// Proven epochs that came after those, in order. They stay here if the bank has left.
-pub(crate) const LATER: Table<(), Vec<Epoch>> = Table::public("later-terms", 1);
+pub(crate) const LATER: Table<(), Vec<Epoch>, Mendable> = Table::public("later-terms", 1);
 /// This bank's place and link key in each earlier roster whose key has been erased.
-const LINK_KEYS: Table<Digest, (Party, [u8; 32])> = Table::secret("link-key", 1);
+const LINK_KEYS: Table<Digest, (Party, [u8; 32]), Mendable> = Table::secret("link-key", 1);
 /// When each listed result became durable here, in milliseconds since the Unix epoch.
 pub(crate) const DELIVERED_AT: Table<u64, u64> = Table::public("delivered-at", 1);
 /// The lies that earlier releases had proven, by the roster that took its members over.
 pub(crate) const ACCUSATIONS: Table<Digest, Vec<Accusation>> = Table::public("accusations", 1);
 /// The name of the bank whose results these are.
 pub(crate) const BANK: Table<(), String> = Table::public("bank", 1);
+
+/// The archive's [vital](tidewater_base::Vital) tables whose values may be long. They lie in the index, which has a
+/// second copy, as the others' short values do anyway.
+const VITAL: &[&str] = &[
+    "accusations",
+    "approved",
+    "archive/certificate",
+    "archive/pending-decisions",
+    "interrupted",
+    "terms",
+];
 
 /// The name of a release's disk in the archive's store. Each has its own, so that an upgrade leaves
 /// the earlier release's as it is.
@@ -47,6 +59,8 @@ pub(crate) fn disk_name(release: u32) -> String {
 #[derive(Clone)]
 pub(crate) struct Archive {
     disk: Arc<Mutex<StoreDisk>>,
+    /// Says that values have gone or come back by themselves.
+    pub surprises: Arc<Notify>,
 }
 
 /// A killed node keeps its lock until its last write to a busy disk has returned.
@@ -62,8 +76,8 @@ impl Archive {
             return Err(Error::start(StoreError::Damaged(path.into())));
         }
         let store = patiently(|| Store::open(path, owner(release)))?;
-        let disk = store.disk(&disk_name(release.number)).sharing_chunks();
-        let archive = Self { disk: Arc::new(Mutex::new(disk)) };
+        let disk = store.lasting_disk(&disk_name(release.number)).sharing_chunks().indexing(VITAL);
+        let archive = Self { disk: Arc::new(Mutex::new(disk)), surprises: Arc::default() };
         // A disk that did not open says so at its first commit.
         archive.transact(|_| ())?;
         Ok(archive)
@@ -97,7 +111,7 @@ impl Archive {
     }
 
     pub fn link_key(&self, roster: Digest) -> Result<Option<(Party, [u8; 32])>> {
-        self.get(LINK_KEYS, roster)
+        self.transact(|disk| LINK_KEYS.salvage(disk, &roster))
     }
 
     /// The rosters that have one.
@@ -161,9 +175,9 @@ impl Archive {
         self.transact(|disk| table.get(disk, &key))
     }
 
-    fn set<K: Key, V: Serialize + DeserializeOwned>(
+    fn set<K: Key, V: Serialize + DeserializeOwned, D>(
         &self,
-        table: Table<K, V>,
+        table: Table<K, V, D>,
         key: K,
         value: Option<&V>,
     ) -> Result<()> {
@@ -182,6 +196,9 @@ impl Archive {
     pub fn transact<T>(&self, work: impl FnOnce(&mut dyn Disk) -> T) -> Result<T> {
         let mut disk = self.disk.lock().expect("the archive's lock is not poisoned");
         let value = work(&mut *disk);
+        if disk.take_surprise() {
+            self.surprises.notify_one();
+        }
         disk.commit().map(|()| value)
     }
 }

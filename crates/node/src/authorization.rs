@@ -19,11 +19,11 @@ use std::{
         atomic::{AtomicU64, Ordering},
     },
 };
-use tidewater_base::{Digest, Disk, DiskError, Revision, Table};
+use tidewater_base::{Digest, Disk, DiskError, Mendable, Revision, Table};
 use tokio::sync::watch;
 
 /// The changes that have begun and have no line in the audit log yet, each as such a line.
-const BEGUN: Table<u64, String> = Table::public("begun-changes", 1);
+const BEGUN: Table<u64, String, Mendable> = Table::public("begun-changes", 1);
 
 /// What the audit log says of a change that was made, if its request fails afterwards.
 pub(crate) const EFFECTIVE: &str = "it took effect";

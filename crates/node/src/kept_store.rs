@@ -36,7 +36,8 @@ impl KeptStore {
     /// Works on the disk, which it makes if it must.
     pub fn write<T>(&self, work: impl FnOnce(&mut dyn Disk) -> T) -> Result<T, DiskError> {
         let mut disk = self.disk.lock().expect("its lock is not poisoned");
-        let open = || Store::open(&self.path, Owner::default()).map(|store| store.disk("shares"));
+        let open =
+            || Store::open(&self.path, Owner::default()).map(|store| store.lasting_disk("shares"));
         let opened = disk.take().map_or_else(open, Ok);
         Ok(work(disk.insert(opened.map_err(|cause| DiskError(cause.to_string()))?)))
     }

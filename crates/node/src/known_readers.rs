@@ -6,14 +6,14 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use tidewater_base::{Disk, PublicKey, Table, codec};
+use tidewater_base::{Disk, Mendable, PublicKey, Table, codec};
 use tidewater_program::Reader;
 use tidewater_protocol::{
     Proposal,
     archive::{CERTIFICATES, EXPIRED, LISTING, PROPOSALS},
 };
 
-const KNOWN_READERS: Table<(), KnownReaders> = Table::public("known-readers", 1);
+const KNOWN_READERS: Table<(), KnownReaders, Mendable> = Table::public("known-readers", 1);
 
 /// The readers of this member's results. Its listener answers no other.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

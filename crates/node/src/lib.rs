@@ -73,6 +73,7 @@ mod layouts;
 mod listener;
 mod loaded;
 mod logs;
+mod mending;
 mod missing;
 mod node;
 mod page;
@@ -105,6 +106,7 @@ pub use handover::upgrade::{probe, test_run};
 #[cfg(feature = "hooks")]
 pub use hooks::{ConductFactory, Hooks, LogFilter, LogFilterFactory};
 pub use logs::{flush_logs, init_logs};
+pub use mending::mend_stores;
 pub use node::{Node, run};
 pub use page::Page;
 pub use resources::shared_memory;

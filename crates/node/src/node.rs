@@ -132,6 +132,7 @@ impl Node {
             (view.release.own, view.release.is_checking) = (release.number, is_checking)
         });
         staging::erase_scratch(folder);
+        crate::mending::erase_doomed(folder)?;
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("api")
@@ -157,6 +158,7 @@ impl Node {
         runtime.spawn(crate::records::keep(hub.clone()));
         runtime.spawn(crate::control::keep(hub.clone()));
         runtime.spawn(scrub::keep(hub.clone()));
+        runtime.spawn(scrub::relay_surprises(hub.clone()));
         runtime.spawn(staging::keep(hub.clone()));
 
         let (changes, own) = (hub.changes.clone(), hub.clone());

@@ -1,11 +1,12 @@
-//! Reads every result and every night's seats now and then, so that damage is mended while peers still have good copies.
+//! Reads every result, every night's seats and the tables that nights rest on now and then, so that damage is mended while peers still have good copies.
 
 use crate::{
     api::Problem,
     hub::{Hub, NodeView, blocking},
 };
 use std::{sync::Arc, time::Duration};
-use tidewater_protocol::{Input, filers::SeatProver};
+use tidewater_base::{Digest, Mendable, Table};
+use tidewater_protocol::{Input, filers::SeatProver, kept::store::DESCRIPTIONS, series::DOCUMENTS};
 use tokio::time::{Instant, sleep};
 
 /// The time between two passes. There is also one at each start and each change of roster.
@@ -33,8 +34,33 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         }
         // It fails only if the node is stopping or changing roster, and that starts another pass.
         drop(read_seats(&hub).await);
+        drop(read_all(&hub, DESCRIPTIONS).await);
+        drop(read_all(&hub, DOCUMENTS).await);
         hub.view_when(PERIOD, |now| roster(now) != roster(&view)).await;
     }
+}
+
+/// Has the engine look again at what the archive holds, whenever any reader has met damage.
+pub(crate) async fn relay_surprises(hub: Arc<Hub>) {
+    loop {
+        hub.archive.surprises.notified().await;
+        // The next engine looks at its start.
+        if let Some(service) = &hub.view().service {
+            service.tell(Input::Recount);
+        }
+    }
+}
+
+async fn read_all<V: 'static>(
+    hub: &Arc<Hub>,
+    table: Table<Digest, V, Mendable>,
+) -> Result<(), Problem> {
+    for key in hub.with_archive(move |hub| hub.archive.transact(|disk| table.keys(disk))).await? {
+        let (began, hub) = (Instant::now(), hub.clone());
+        blocking(move || hub.transact(|disk| drop(table.salvage_bytes(disk, &key)))).await?;
+        sleep(began.elapsed() * REST).await;
+    }
+    Ok(())
 }
 
 async fn read_seats(hub: &Arc<Hub>) -> Result<(), Problem> {

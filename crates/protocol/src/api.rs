@@ -57,6 +57,10 @@ pub enum Input {
     Damaged(Place),
     /// A read may have found one of the bank's records damaged, which the next turn then fetches again.
     DamagedRecord,
+    /// The archive has lost values to damage, or has got some back that shared a mended part.
+    Recount,
+    /// The bank has a book for this night of its order's, which no bank has approved by its cut-off.
+    BookWaits(String),
     /// The pieces that a [`Library`](crate::membership::Library) has got from banks that have left.
     Parting(Vec<crate::records::Piece>),
     /// A delivered result is no longer to be kept, but for its certificate.

@@ -83,7 +83,7 @@ pub struct Status {
     /// The sessions whose private outputs cannot be read without this bank's key of their day.
     pub needs_key: Vec<String>,
     /// The sessions whose results are neither here nor served by any member, and that the bank has not discarded.
-    pub lost_results: Vec<String>,
+    pub lost_results: Vec<(String, Option<u64>)>,
     /// The earlier rosters with results that it lacks, and that no member has.
     pub lost_rosters: Vec<Digest>,
     /// Whether a result of an earlier roster may yet come, and need the key of its day.

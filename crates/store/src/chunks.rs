@@ -29,9 +29,9 @@ pub struct Chunked {
     lists: BTreeMap<String, Vec<Digest>>,
     /// How often those name each chunk.
     uses: BTreeMap<Digest, usize>,
-    /// The values that lack a chunk. Each counts as absent until it is replaced, or until the disk is opened again
-    /// after another value has brought that chunk back.
-    broken: BTreeSet<String>,
+    /// The named chunks that the disk has lost. A value that names one is *broken*, and counts as absent until any
+    /// value brings that chunk back.
+    missing: BTreeSet<Digest>,
 }
 
 fn list_key(key: &str) -> String {
@@ -51,12 +51,7 @@ impl Chunked {
                 .add(&key[LIST.len()..], list.as_chunks().0.iter().copied().map(Digest).collect());
         }
         let is_missing = |digest: &&Digest| plain.len(&chunk_key(digest)).is_none();
-        let missing = BTreeSet::from_iter(chunked.uses.keys().filter(is_missing));
-        let broken = chunked
-            .lists
-            .iter()
-            .filter(|(_, list)| list.iter().any(|digest| missing.contains(digest)));
-        chunked.broken = broken.map(|(key, _)| key.clone()).collect();
+        chunked.missing = chunked.uses.keys().filter(is_missing).copied().collect();
         Ok(chunked)
     }
 
@@ -66,7 +61,8 @@ impl Chunked {
     }
 
     pub fn has(&self, key: &str) -> bool {
-        self.lists.contains_key(key) && !self.broken.contains(key)
+        let is_whole = |list: &Vec<_>| !list.iter().any(|digest| self.missing.contains(digest));
+        self.lists.get(key).is_some_and(|list| self.missing.is_empty() || is_whole(list))
     }
 
     /// The keys that start with `prefix`, those of broken values too.
@@ -85,9 +81,9 @@ impl Chunked {
         let chunks = Vec::from_iter(self.lists[key].iter().map(chunk_key));
         let mut value =
             Vec::with_capacity(chunks.iter().filter_map(|chunk| plain.len(chunk)).sum());
-        for chunk in &chunks {
+        for (chunk, digest) in chunks.iter().zip(&self.lists[key]) {
             let Some(bytes) = read(plain, chunk)? else {
-                self.broken.insert(key.into());
+                self.missing.insert(*digest);
                 return Ok(None);
             };
             value.extend_from_slice(&bytes);
@@ -95,10 +91,10 @@ impl Chunked {
         Ok(Some(value.into()))
     }
 
-    /// Stores a value under a key that is absent.
-    pub fn put(&mut self, key: &str, value: &Bytes, plain: &mut Plain) -> Result<()> {
+    /// Stores a value under a key that is absent. It says whether that has brought a missing chunk back.
+    pub fn put(&mut self, key: &str, value: &Bytes, plain: &mut Plain) -> Result<bool> {
         let [least, usual, most] = CHUNK_LENS;
-        let mut list = Vec::new();
+        let (mut list, mut has_mended) = (Vec::new(), false);
         for cut in FastCDC::new(value, least, usual, most) {
             let chunk = value.slice(cut.offset..cut.offset + cut.length);
             let digest = Digest::of_bytes("tidewater 1 stored chunk", &chunk);
@@ -106,23 +102,24 @@ impl Chunked {
             if plain.salvage(&chunk_key(&digest))?.is_none() {
                 plain.put(&chunk_key(&digest), chunk)?;
             }
+            has_mended |= self.missing.remove(&digest);
             list.push(digest);
         }
         plain.put_in_index(&list_key(key), list.iter().flat_map(|digest| digest.0).collect());
         self.add(key, list);
-        Ok(())
+        Ok(has_mended)
     }
 
     /// Removes a value if it is here, with the chunks that no other has.
     pub fn remove(&mut self, key: &str, plain: &mut Plain) {
         let Some(list) = self.lists.remove(key) else { return };
-        self.broken.remove(key);
         plain.remove(&list_key(key));
         for digest in list {
             let uses = self.uses.entry(digest).or_insert(1);
             *uses -= 1;
             if *uses == 0 {
                 self.uses.remove(&digest);
+                self.missing.remove(&digest);
                 plain.remove(&chunk_key(&digest));
             }
         }

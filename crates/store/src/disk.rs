@@ -15,7 +15,10 @@ use tidewater_base::{Disk, DiskError, SECRET_PREFIX};
 pub struct StoreDisk {
     state: std::result::Result<Files, DiskError>,
     has_met_damage: bool,
+    has_surprise: bool,
     shares_chunks: bool,
+    /// The tables whose values all lie in the index.
+    indexed: &'static [&'static str],
     _store_lock: Option<Arc<File>>,
 }
 
@@ -25,23 +28,51 @@ struct Files {
 }
 
 impl StoreDisk {
-    pub(crate) fn open(store: &Path, name: &str, store_lock: Arc<File>) -> Self {
-        Self {
-            state: Plain::open(store, name).and_then(Files::new).map_err(to_disk_error),
-            has_met_damage: false,
-            shares_chunks: false,
-            _store_lock: Some(store_lock),
-        }
+    pub(crate) fn open(store: &Path, name: &str, store_lock: Arc<File>, has_twin: bool) -> Self {
+        Self::on(Plain::open(store, name, has_twin), Some(store_lock))
     }
 
     /// A disk on a private copy of the index. Its commits do nothing.
     pub(crate) fn read_only(folder: &Path) -> Self {
+        Self::on(Plain::read_only(folder), None)
+    }
+
+    fn on(plain: Result<Plain>, store_lock: Option<Arc<File>>) -> Self {
         Self {
-            state: Plain::read_only(folder).and_then(Files::new).map_err(to_disk_error),
+            state: plain.and_then(Files::new).map_err(to_disk_error),
             has_met_damage: false,
+            has_surprise: false,
             shares_chunks: false,
-            _store_lock: None,
+            indexed: &[],
+            _store_lock: store_lock,
         }
+    }
+
+    /// The same disk, on which the values of these public tables lie in the index, however long they are. They then
+    /// have a second copy on a [lasting](crate::Store::lasting_disk) disk. It moves those that lie elsewhere.
+    pub fn indexing(mut self, tables: &'static [&'static str]) -> Self {
+        self.indexed = tables;
+        for key in tables.iter().flat_map(|table| self.keys(table)).collect::<Vec<_>>() {
+            let is_inline = self.attempt(|files| Ok(files.plain.is_inline(&key)));
+            if self.is_indexed(&key)
+                && !is_inline
+                && let Some(value) = self.get(&key)
+            {
+                self.put(&key, value);
+            }
+        }
+        self
+    }
+
+    fn is_indexed(&self, key: &str) -> bool {
+        let mut rests = self.indexed.iter().filter_map(|table| key.strip_prefix(table));
+        rests.any(|rest| rest.starts_with(['/', '@']))
+    }
+
+    /// Whether values have gone or come back by themselves, since this was last asked. Damage takes them, and a
+    /// value that brings a lost chunk makes others whole.
+    pub fn take_surprise(&mut self) -> bool {
+        std::mem::take(&mut self.has_surprise)
     }
 
     /// The same disk, on which long public values from now on store only once what they have in common. Such a
@@ -104,7 +135,9 @@ impl Disk for StoreDisk {
     fn salvage(&mut self, key: &str) -> Option<Bytes> {
         let was_here = self.attempt(|files| Ok(files.has(key)));
         let value = self.attempt(|files| files.salvage(key));
-        self.has_met_damage |= was_here && value.is_none();
+        if was_here && value.is_none() {
+            (self.has_met_damage, self.has_surprise) = (true, true);
+        }
         value
     }
 
@@ -119,12 +152,17 @@ impl Disk for StoreDisk {
     fn put(&mut self, key: &str, value: Bytes) {
         let is_shared =
             self.shares_chunks && value.len() >= MIN_SHARED && !key.starts_with(SECRET_PREFIX);
-        self.attempt(|files| {
+        let is_indexed = self.is_indexed(key);
+        self.has_surprise |= self.attempt(|files| {
             files.remove(key);
-            match is_shared {
-                true => files.chunked.put(key, &value, &mut files.plain),
-                false => files.plain.put(key, value),
+            if is_indexed {
+                files.plain.put_in_index(key, value);
+            } else if is_shared {
+                return files.chunked.put(key, &value, &mut files.plain);
+            } else {
+                files.plain.put(key, value)?;
             }
+            Ok(false)
         });
     }
 

@@ -60,19 +60,24 @@ pub enum StoreError {
     UnreleasedFormat(PathBuf),
     /// A file is missing, or does not hold what was written to it.
     #[error(
-        "{0} is missing or damaged. Check the disk, then restore the whole data folder from a \
-         backup and start the node again"
+        "{0} is missing or damaged. Check the disk, then move the data folder away and restore the \
+         node"
     )]
     Damaged(PathBuf),
     /// A file's device fails to read a value. It may be damaged, or the fault may pass.
     #[error(
         "{0} cannot be read. Check the disk and start the node again. If that fails too, the file \
-         is missing or damaged, so restore the whole data folder from a backup"
+         is missing or damaged, so move the data folder away and restore the node"
     )]
     Unreadable(PathBuf),
     /// The operating system refused a read, a write or a sync.
     #[error("cannot use {0}: {1}. {advice}", advice = advice(.1))]
     Io(PathBuf, io::Error),
+}
+
+/// Whether an error is or quotes [`StoreError::Damaged`] or [`StoreError::Unreadable`]. A disk's failure is only a text.
+pub fn tells_of_damage(error: &impl ToString) -> bool {
+    error.to_string().contains("is missing or damaged")
 }
 
 pub(crate) type Result<T> = std::result::Result<T, StoreError>;

@@ -61,6 +61,14 @@ pub fn drop_cached(file: &File) -> io::Result<()> {
     Ok(())
 }
 
+/// The free bytes of the file system that has `folder`, if they are known.
+pub fn free_at(folder: &Path) -> Option<u64> {
+    #[cfg(target_os = "linux")]
+    return rustix::fs::statvfs(folder).ok().map(|fs| fs.f_bavail * fs.f_frsize);
+    #[cfg(not(target_os = "linux"))]
+    None
+}
+
 /// Makes `range` read as zeros, and frees its space if the file system can.
 pub fn erase(file: &File, range: Range<u64>) -> io::Result<()> {
     #[cfg(target_os = "linux")]

@@ -48,7 +48,12 @@ impl Store {
     ///
     /// A disk that cannot be opened reads as empty, and every commit fails with the reason.
     pub fn disk(&self, name: &str) -> StoreDisk {
-        StoreDisk::open(&self.folder, name, self.lock.clone())
+        StoreDisk::open(&self.folder, name, self.lock.clone(), false)
+    }
+
+    /// The same, with a second copy of its index, from which damage to that is mended.
+    pub fn lasting_disk(&self, name: &str) -> StoreDisk {
+        StoreDisk::open(&self.folder, name, self.lock.clone(), true)
     }
 }
 

@@ -4,12 +4,14 @@ use crate::error::{At, Result, StoreError};
 use crate::files;
 use crate::packs::Extent;
 use crate::pages::CheckedFile;
+use crate::twin::{self, Twin};
 use bytes::Bytes;
 use redb::{CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Bound;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -93,7 +95,7 @@ pub struct Index {
     weight: u64,
     /// The greatest weight since the last compaction.
     peak_weight: u64,
-    /// The same since the index was opened or [packed](Index::pack).
+    /// The same since the index was [packed](Index::pack).
     unpacked_weight: u64,
 }
 
@@ -102,7 +104,7 @@ impl Index {
     pub fn create(folder: &Path) -> Result<()> {
         files::create_whole(folder, FILE, |file| {
             attempt(|| {
-                let database = open_database(file)?;
+                let database = open_database(file, Arc::default())?;
                 let transaction = database.begin_write()?;
                 transaction.open_table(VALUES)?;
                 transaction.open_table(EXTENTS)?;
@@ -112,35 +114,60 @@ impl Index {
         })
     }
 
-    /// Opens the index in `folder`, and verifies all of it.
-    pub fn open(folder: &Path) -> Result<Self> {
+    /// Opens the index in `folder`, and verifies all of it. If it `has_twin`, damaged pages are taken from that.
+    pub fn open(folder: &Path, has_twin: bool) -> Result<Self> {
         let path = folder.join(FILE);
         let file = files::private().open(&path).at(&path)?;
         files::drop_cached(&file).at(&path)?;
-        Self::load(path, file)
+        let load = |twin: &Arc<Twin>| Self::load(&path, file.try_clone().at(&path)?, twin.clone());
+        let twin = Arc::default();
+        if !has_twin {
+            return load(&twin);
+        }
+        let mend = || {
+            let leading = Arc::new(Twin::leading(folder).ok()?);
+            // The index is overwritten only once its header has vouched for every page of the twin.
+            drop(load(&leading).ok()?);
+            leading.copy_to(&file).and_then(|()| file.sync_data()).ok()?;
+            twin::note_mending();
+            load(&twin).ok()
+        };
+        let index = load(&twin).or_else(|cause| mend().ok_or(cause))?;
+        twin.follow(folder, &file);
+        Ok(index)
     }
 
     /// [`Index::open`] on a nameless copy, since even opening a database writes to it.
     pub fn open_copy(folder: &Path) -> Result<Self> {
         let path = folder.join(FILE);
-        let mut original = File::open(&path).at(&path)?;
-        let mut copy = tempfile::tempfile_in(folder).at(folder)?;
-        io::copy(&mut original, &mut copy).at(&path)?;
-        Self::load(path, copy)
+        let copy = || {
+            let mut original = File::open(&path).at(&path)?;
+            let mut copy = tempfile::tempfile_in(folder).at(folder)?;
+            io::copy(&mut original, &mut copy).at(&path).map(|_| copy)
+        };
+        let mended = || {
+            let (twin, copy) = (Twin::leading(folder).ok()?, copy().ok()?);
+            twin.copy_to(&copy).ok()?;
+            Self::load(&path, copy, Arc::default()).ok()
+        };
+        Self::load(&path, copy()?, Arc::default()).or_else(|cause| mended().ok_or(cause))
     }
 
-    fn load(path: PathBuf, file: File) -> Result<Self> {
+    fn load(path: &Path, file: File, twin: Arc<Twin>) -> Result<Self> {
+        let path = path.to_owned();
         // redb would take an empty file for a new database.
         if file.metadata().at(&path)?.len() == 0 {
             return Err(StoreError::Damaged(path));
         }
-        let database = attempt(|| open_database(file)).at(&path)?;
+        let database = attempt(|| open_database(file, twin)).at(&path)?;
         let places = attempt(|| read_places(&database)).at(&path)?;
         let weight = places.iter().map(|(key, place)| place.weight(key)).sum();
-        let peak_weight = fs::metadata(&path).at(&path)?.len();
+        let file = fs::metadata(&path).at(&path)?;
+        // Nothing says what has gone before this start. Entries fill three quarters of a file from which none has.
+        let (peak_weight, unpacked_weight) = (file.len(), file.blocks() * 512 / 4 * 3);
         let lookup = Arc::new(Lookup { path, database: database.into(), places: places.into() });
         let (changes, aside) = Default::default();
-        Ok(Self { lookup, changes, aside, weight, peak_weight, unpacked_weight: weight })
+        Ok(Self { lookup, changes, aside, weight, peak_weight, unpacked_weight })
     }
 
     pub fn lookup(&self) -> &Arc<Lookup> {
@@ -252,10 +279,10 @@ impl Index {
     }
 }
 
-fn open_database(file: File) -> std::result::Result<Database, redb::Error> {
+fn open_database(file: File, twin: Arc<Twin>) -> std::result::Result<Database, redb::Error> {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-    Ok(builder.create_with_backend(CheckedFile::new(file))?)
+    Ok(builder.create_with_backend(CheckedFile::new(file, twin))?)
 }
 
 fn read_places(database: &Database) -> std::result::Result<BTreeMap<String, Place>, redb::Error> {

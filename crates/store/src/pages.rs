@@ -1,21 +1,22 @@
 //! The file beneath the index.
 //!
 //! redb verifies its pages when it opens, and trusts them afterwards: a page damaged later could
-//! yield a wrong value or a panic. So this remembers a checksum of each page that passes through.
+//! yield a wrong value or a panic. So this remembers a checksum of each page that passes through, and takes a
+//! page that has changed from the [twin].
 //!
 //! One byte of redb's header has no checksum, and says which of the last two commits to open. So
 //! this keeps that byte's complement beside it, in the header's padding.
 
 use crate::files::checksum;
+use crate::twin::{self, PAGE, Twin};
 use redb::{BackendError, StorageBackend};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-const PAGE: u64 = 4096;
 /// Where that byte lies.
 const FLAGS: usize = 9;
 /// Where its complement lies. Releases up to the third left a zero there, as redb does.
@@ -25,12 +26,38 @@ const GUARD: usize = FLAGS + 1;
 #[derive(Debug)]
 pub struct CheckedFile {
     file: File,
+    twin: Arc<Twin>,
     sums: Mutex<BTreeMap<u64, [u8; 8]>>,
 }
 
 impl CheckedFile {
-    pub fn new(file: File) -> Self {
-        Self { file, sums: Mutex::default() }
+    pub fn new(file: File, twin: Arc<Twin>) -> Self {
+        Self { file, twin, sums: Mutex::default() }
+    }
+
+    fn read_checked(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        match self.twin.is_leading && offset >= PAGE {
+            true => self.twin.read(offset, out)?,
+            false => self.file.read_exact_at(out, offset)?,
+        }
+        if offset == 0 && out.len() > GUARD {
+            let guard = std::mem::take(&mut out[GUARD]);
+            if guard != 0 && guard != !out[FLAGS] {
+                return Err(ErrorKind::InvalidData.into());
+            }
+        }
+        let mut sums = self.sums();
+        let is_same = |(page, sum)| *sums.entry(page).or_insert(sum) == sum;
+        whole_pages(offset, out).all(is_same).then_some(()).ok_or(ErrorKind::InvalidData.into())
+    }
+
+    /// Takes pages from the twin and writes them back, if each is known to be right.
+    fn mend(&self, offset: u64, out: &mut [u8]) -> Option<()> {
+        let sums = self.sums();
+        self.twin.read(offset, out).ok().filter(|()| offset >= PAGE)?;
+        let known = whole_pages(offset, out).filter(|(page, sum)| sums.get(page) == Some(sum));
+        (known.count() as u64 * PAGE == out.len() as u64).then(twin::note_mending)?;
+        self.file.write_all_at(out, offset).ok()
     }
 
     fn sums(&self) -> MutexGuard<'_, BTreeMap<u64, [u8; 8]>> {
@@ -52,21 +79,7 @@ impl StorageBackend for CheckedFile {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        self.file.read_exact_at(out, offset)?;
-        if offset == 0 && out.len() > GUARD {
-            let guard = std::mem::take(&mut out[GUARD]);
-            if guard != 0 && guard != !out[FLAGS] {
-                return Err(io::Error::from(ErrorKind::InvalidData).into());
-            }
-        }
-        let mut sums = self.sums();
-        for (page, sum) in whole_pages(offset, out) {
-            let known = *sums.entry(page).or_insert(sum);
-            if known != sum {
-                return Err(io::Error::from(ErrorKind::InvalidData).into());
-            }
-        }
-        Ok(())
+        Ok(self.read_checked(offset, out).or_else(|cause| self.mend(offset, out).ok_or(cause))?)
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
@@ -76,6 +89,7 @@ impl StorageBackend for CheckedFile {
             sums.remove(&page);
         }
         sums.extend(whole_pages(offset, data));
+        self.twin.write(offset, data)?;
         let mut data = Cow::from(data);
         if offset == 0 && data.len() > GUARD {
             debug_assert_eq!(data[GUARD], 0, "redb has begun to use its padding");
@@ -86,10 +100,12 @@ impl StorageBackend for CheckedFile {
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
         self.sums().split_off(&(len / PAGE));
+        self.twin.set_len(len)?;
         Ok(self.file.set_len(len)?)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
+        self.twin.sync()?;
         Ok(self.file.sync_data()?)
     }
 }

@@ -21,7 +21,7 @@ pub struct Plain {
 }
 
 impl Plain {
-    pub fn open(store: &Path, name: &str) -> Result<Self> {
+    pub fn open(store: &Path, name: &str, has_twin: bool) -> Result<Self> {
         let folder = &store.join(name);
         let mark = &format!("{name}.made");
         files::make_folder(folder)?;
@@ -34,7 +34,7 @@ impl Plain {
             }
             files::create_whole(store, mark, |file| file.sync_all())?;
         }
-        let index = Index::open(folder)?;
+        let index = Index::open(folder, has_twin)?;
         let live = index.extents().into_iter();
         Ok(Self { packs: Packs::open(folder, live)?, index, lock: Some(lock) })
     }
@@ -54,6 +54,10 @@ impl Plain {
             Place::Inline(len) => len,
             Place::Packed(extent) => extent.len as usize,
         })
+    }
+
+    pub fn is_inline(&self, key: &str) -> bool {
+        matches!(self.index.lookup().place(key), Some(Place::Inline(_)))
     }
 
     pub fn get(&self, key: &str) -> Result<Option<Bytes>> {
@@ -92,7 +96,7 @@ impl Plain {
         Ok(())
     }
 
-    /// Sets a public value of any length. It is then never damaged alone, as the index is checked whole.
+    /// Sets a public value of any length. It is then never damaged alone, as the index is checked and mended whole.
     pub fn put_in_index(&mut self, key: &str, value: Bytes) {
         self.remove(key);
         self.index.insert(key, Place::Inline(value.len()), Some(value));

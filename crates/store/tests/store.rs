@@ -8,7 +8,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use tempfile::tempdir;
 use tidewater_base::{Digest, Disk, MemoryDisk};
-use tidewater_store::{Owner, Store, StoreDisk, StoreError};
+use tidewater_store::{Owner, Store, StoreDisk, StoreError, released};
 
 fn open(folder: impl AsRef<Path>) -> StoreDisk {
     Store::open(folder, Owner::default()).unwrap().disk("engine")
@@ -129,6 +129,25 @@ fn removal_frees_space() {
         assert!(space(folder.path()) < 2_000_000, "{}", space(folder.path()));
         assert_eq!(disk.get("kept"), Some(noise(1, len)));
     }
+}
+
+#[test]
+fn a_restart_forgoes_no_space_and_rewrites_no_dense_index() {
+    let folder = tempdir().unwrap();
+    for len in [1500, 800] {
+        let mut disk = open(&folder);
+        (0..20_000).for_each(|at| disk.put(&format!("record/{at}"), noise(at, len)));
+        disk.commit().unwrap();
+    }
+    let before = space(folder.path());
+    open(&folder).give_back_space().unwrap();
+    let after = space(folder.path());
+    assert!(before > 30_000_000 && after < 22_000_000, "{before} {after}");
+
+    let (mut disk, index) = (open(&folder), folder.path().join("engine/index"));
+    let dense = fs::read(&index).unwrap();
+    disk.give_back_space().unwrap();
+    assert!(fs::read(&index).unwrap() == dense);
 }
 
 #[test]
@@ -395,6 +414,89 @@ fn damage_to_an_open_index_is_noticed() {
     assert!(disk.commit().unwrap_err().0.contains("index is missing or damaged"));
 }
 
+fn open_lasting(folder: impl AsRef<Path>) -> StoreDisk {
+    Store::open(folder, Owner::default()).unwrap().lasting_disk("engine")
+}
+
+#[test]
+fn any_damaged_page_of_a_lasting_index_is_mended_but_its_header() {
+    let original = tempdir().unwrap();
+    let mut disk = open_lasting(&original).indexing(&["long"]);
+    (0..100).for_each(|at| disk.put(&format!("small/{at}"), noise(at, 300)));
+    disk.put("long@1", [noise(0, 40_000), vec![0; 10_000].into()].concat().into());
+    disk.commit().unwrap();
+    let expected = contents(&mut disk);
+    let (crashed, mut fatal) = (tempdir().unwrap(), 0);
+    copy(original.path(), crashed.path());
+    drop(disk);
+    for source in [original.path(), crashed.path()] {
+        let index = fs::read(source.join("engine/index")).unwrap();
+        for page in (4096..index.len()).step_by(4096).filter(|at| index[*at] != 0) {
+            let [folder, bare] = [(); 2].map(|()| tempdir().unwrap());
+            for target in [folder.path(), bare.path()] {
+                copy(source, target);
+                flip(&target.join("engine/index"), page as u64 + 2);
+            }
+            fatal += usize::from(open(&bare).commit().is_err());
+            assert!(contents(&mut released::read(folder.path(), "engine")) == expected, "{page}");
+            assert!(contents(&mut open_lasting(&folder)) == expected, "{page}");
+            // A version that knows no twin then opens it too.
+            assert!(contents(&mut open(&folder)) == expected, "{page}");
+        }
+    }
+    assert!(fatal > 20, "{fatal}");
+}
+
+#[test]
+fn damage_to_an_open_lasting_index_is_mended() {
+    let folder = tempdir().unwrap();
+    let mut disk = open_lasting(&folder);
+    (0..400).for_each(|at| disk.put(&at.to_string(), noise(at, 10_000)));
+    disk.commit().unwrap();
+    let index = folder.path().join("engine/index");
+    (4096..index.metadata().unwrap().len()).step_by(4096).for_each(|page| flip(&index, page + 5));
+    assert!((0..400).all(|at| disk.get(&at.to_string()) == Some(noise(at, 10_000))));
+    disk.put("more", "kept".into());
+    disk.commit().unwrap();
+}
+
+#[test]
+fn a_twin_that_is_behind_takes_no_commit_back_and_is_then_brought_up_to_date() {
+    let folder = tempdir().unwrap();
+    let write = |mut disk: StoreDisk, seed| {
+        disk.put("value", noise(seed, 300));
+        disk.commit().unwrap();
+    };
+    let damaged = || {
+        let (copied, needle) = (tempdir().unwrap(), noise(2, 300));
+        copy(folder.path(), copied.path());
+        let index = copied.path().join("engine/index");
+        let bytes = fs::read(&index).unwrap();
+        let places = bytes.windows(300).enumerate().filter(|(_, it)| *it == needle);
+        places.for_each(|(at, _)| flip(&index, at as u64));
+        open_lasting(&copied).get("value")
+    };
+    write(open_lasting(&folder), 1);
+    write(open(&folder), 2);
+    assert_eq!(damaged(), None);
+    drop(open_lasting(&folder));
+    assert_eq!(damaged(), Some(noise(2, 300)));
+}
+
+#[test]
+fn a_long_value_that_lay_in_a_pack_moves_to_the_index() {
+    let folder = tempdir().unwrap();
+    let mut disk = open(&folder);
+    ["terms@4", "terms-of-old@1"].iter().for_each(|key| disk.put(key, noise(0, 50_000)));
+    disk.commit().unwrap();
+    drop(disk);
+    open_lasting(&folder).indexing(&["terms"]).commit().unwrap();
+    fs::remove_file(folder.path().join("engine/0.pack")).unwrap();
+    let mut disk = open(&folder);
+    let found = ["terms@4", "terms-of-old@1"].map(|key| disk.salvage(key));
+    assert_eq!(found, [Some(noise(0, 50_000)), None]);
+}
+
 const MIB: usize = 1 << 20;
 
 /// A night's terms: its name, and then a catalogue that all nights have.
@@ -456,7 +558,15 @@ fn a_damaged_chunk_breaks_every_value_that_has_it_until_one_brings_it_back() {
     let folder = tempdir().unwrap();
     let mut disk = damaged(folder.path());
     assert!(disk.salvage("a").is_none() && disk.has_met_damage());
-    assert_eq!(disk.keys(""), ["b"]);
+    assert!(disk.keys("").is_empty() && disk.take_surprise());
+    disk.put("c", terms("c"));
+    assert!(disk.keys("") == ["a", "b", "c"] && disk.take_surprise() && !disk.take_surprise());
+    disk.remove("c");
+    disk.commit().unwrap();
+
+    let folder = tempdir().unwrap();
+    let mut disk = damaged(folder.path());
+    assert!(disk.salvage("a").is_none());
     disk.commit().unwrap();
     drop(disk);
     let mut disk = open(&folder).sharing_chunks();

@@ -8,7 +8,6 @@ import time
 import uuid
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
 from datetime import date, datetime
 from decimal import Decimal
 from functools import partial
@@ -409,6 +408,7 @@ class Client(Control):
         numbered = f"{_session(session)}/submissions?{urlencode({'revision': revision})}"
 
         early: NotYetError | None = None
+        cause: str | None = None
         due, pause = 0.0, 0.1
 
         def order(left: float) -> int:
@@ -416,19 +416,31 @@ class Client(Control):
             return int(asked["revision"] or 0)
 
         def send(left: float) -> Json:
-            nonlocal early, due, pause
+            nonlocal early, cause, due, pause
             # The wait for a night or for `recover` may take hours, and a book is large.
+            seen = None
             if early:
                 if time.monotonic() < due:
                     raise early.with_traceback(None)
-                with suppress(RefusedError):
+                try:
                     running = self._line.within(left).ask("GET", _session(session)).get("running")
-                    if running and not running["approved"] and running["phase"] in _UNSEALED:
-                        raise early.with_traceback(None)
+                except RefusedError:
+                    running = None
+                except NotYetError as newer:
+                    # A night that its order has missed opens only for books.
+                    if str(newer) == cause:
+                        raise
+                    running, cause, seen = None, None, str(newer)
+                except UnavailableError:
+                    cause = None
+                    raise
+                if running and not running["approved"] and running["phase"] in _UNSEALED:
+                    raise early.with_traceback(None)
             try:
                 with sending.attempt(lambda: order(left)) as headers:
                     return self._send_book(numbered, files, rejects, headers, left)
             except NotYetError as refusal:
+                cause = seen or str(refusal)
                 early, due, pause = refusal, time.monotonic() + pause, min(2 * pause, 10)
                 raise
 

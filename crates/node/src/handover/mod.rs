@@ -28,4 +28,5 @@ mod witnesses;
 
 pub(crate) use approval::{Approving, approve, check_time, chosen, decide, status, withdraw};
 pub(crate) use notices::ask_around;
+pub(crate) use settle::stores;
 pub(crate) use supervisor::Supervisor;

@@ -154,7 +154,7 @@ pub(super) fn switch(hub: &Hub, old: Digest, next: Epoch) -> Result<(), Error> {
 }
 
 /// The rosters that have a store in the data folder.
-fn stores(folder: &Folder) -> Result<BTreeSet<Digest>, Error> {
+pub(crate) fn stores(folder: &Folder) -> Result<BTreeSet<Digest>, Error> {
     let data = folder.data_path();
     let mut stores = BTreeSet::new();
     for entry in fs::read_dir(&data).map_err(|cause| Error::io(&data, cause))? {

@@ -24,7 +24,7 @@ impl NodeView {
 
 /// The description with this digest, if it has arrived. A failed disk has stopped the node.
 pub(super) fn description(hub: &Hub, digest: Digest) -> Option<Description> {
-    hub.transact(|disk| DESCRIPTIONS.get(disk, &digest)).ok()?
+    hub.transact(|disk| DESCRIPTIONS.salvage(disk, &digest)).ok()?
 }
 
 pub(crate) fn list(hub: &Hub) -> Result<Vec<KeptNight>, Problem> {

@@ -39,6 +39,8 @@ const LAST_RESULTS: u64 = 8;
 
 /// Leaves all that the node knows with its peers, for as long as it runs.
 pub(crate) async fn keep(hub: Arc<Hub>) {
+    // A changed order waits for its record, so that must not wait for a long report.
+    tokio::spawn(orders::keep(hub.clone()));
     let mut settled = Settled::default();
     loop {
         settled.take(&hub.recent.unsettled, || hub.view().results);
@@ -79,7 +81,6 @@ async fn tend(hub: &Arc<Hub>, view: &NodeView, settled: &mut Settled) -> Result<
     if !readers.is_empty() {
         service.tell(Input::FormerReaders(readers));
     }
-    orders::tend(hub).await?;
     terms::tend(hub).await?;
     seal_link_keys(hub, service).await?;
     for session in &view.engine.sessions {
@@ -360,6 +361,7 @@ pub(crate) async fn reseal(
     hub.recent.unsettled.mark_all();
     let end = Instant::now() + wait;
     let is_final = holds_within(service, wait, Engine::has_made_records).await?;
+    orders::tend(hub).await?;
     tend(hub, &hub.view(), &mut Settled::default()).await?;
     orders::discard_forgotten(hub).await?;
     let is_done = |engine: &Engine| engine.has_made_records() && engine.records().are_all_kept();

@@ -1,7 +1,7 @@
 //! The records of the bank's standing orders.
 //!
-//! Each prefix has two. So a new order is on its way to peers before the ledger names it, while the one that
-//! stands keeps its own record until then. Long tables are in no record, but in a deposit that all banks share.
+//! Each prefix has two. The engine votes for a new order only once a quorum has its record, and the one that
+//! stands keeps its own until then. Long tables are in no record, but in a deposit that all banks share.
 
 use crate::{
     api::{Code, Problem},
@@ -16,7 +16,7 @@ use tidewater_protocol::{
     Input, Refusal,
     decisions::{Decision, Subject, Value},
     records::{Bucket, Content, Kind, Tagged},
-    series::{self, Deposit, Document},
+    series::{self, Deposit, Document, Series},
 };
 use tokio::time::{Instant, sleep};
 
@@ -29,8 +29,6 @@ fn record(prefix: &str, slot: usize, order: Digest) -> Tagged {
 
 /// Between two looks at what no change of the view announces.
 pub(super) const PAUSE: Duration = Duration::from_secs(5);
-/// How long a restore waits for an order's tables.
-const DEPOSIT_WAIT: Duration = Duration::from_secs(30);
 /// Between two looks at whether a quorum has stored a record.
 pub(super) const POLL: Duration = Duration::from_millis(20);
 
@@ -68,6 +66,25 @@ async fn deposit(service: &Service, order: &Arc<Standing>) -> Result<(), Problem
 async fn slot_of(service: &Service, prefix: &str, order: Digest) -> Result<Option<usize>, Problem> {
     let records = [0, 1].map(|slot| record(prefix, slot, order));
     service.query(move |engine, _| records.iter().position(|it| engine.records().has(*it))).await
+}
+
+/// Keeps the orders' records up to date, for as long as the node runs.
+pub(super) async fn keep(hub: Arc<Hub>) {
+    loop {
+        let view = hub.view();
+        if let Ok(service) = view.service()
+            && !service.has_left
+            && service.query(|engine, _| engine.records().is_current()).await == Ok(true)
+        {
+            // What fails now is tried again at the next turn.
+            drop(tend(&hub).await);
+        }
+        let state = |view: &NodeView| (view.engine.active, view.engine.caught_up);
+        let has_news = |now: &NodeView| {
+            state(now) != state(&view) || now.engine.decisions != view.engine.decisions
+        };
+        hub.view_when(PAUSE, has_news).await;
+    }
 }
 
 /// Makes the records agree with the bank's decisions.
@@ -248,7 +265,8 @@ pub(super) async fn restore(
     let mut order = order.await?;
     let view = hub.view_when(PAUSE, |view| view.engine.active || view.has_left()).await;
     if let Some(digest) = deposit {
-        let named = view.decision_on(&order.timetable.prefix).map(|decision| decision.value);
+        let named = view.decision_on(&order.timetable.prefix).filter(|decision| !decision.ended);
+        let named = named.map(|decision| decision.value);
         let is_named =
             matches!(named, Some(Value::Order(named)) if named.deposit() == Some(digest));
         if view.has_left() || view.engine.active && !is_named {
@@ -278,12 +296,29 @@ async fn await_deposit(hub: &Arc<Hub>, digest: Digest) -> Result<Document, Probl
         {
             return Ok(document);
         }
-        if start.elapsed() >= DEPOSIT_WAIT || hub.has_ended() {
-            let cause = "the order's tables have yet to come from another member; try again";
-            return Err(Problem::new(Code::Unavailable, cause));
+        if start.elapsed() >= PAUSE || hub.has_ended() {
+            return Err(match may_come(&hub.view(), digest)? {
+                true => Problem::new(
+                    Code::Unavailable,
+                    "a standing order's tables have yet to come from another member",
+                ),
+                false => Problem::new(Code::Conflict, "no other member has that order's tables"),
+            });
         }
         sleep(POLL).await;
     }
+}
+
+/// Whether the ledger may show another member that has these tables. The disk may have gone before any had fetched them.
+fn may_come(view: &NodeView, digest: Digest) -> Result<bool, Problem> {
+    let (bank, series) = (view.service()?.bank(), &view.engine.series);
+    let is_in_use = |it: &Series| {
+        it.terms.digest == digest
+            || it.version.as_ref().is_some_and(|it| it.tables().contains(&digest))
+    };
+    Ok(!view.engine.active
+        || series.deposits.holders_of(digest).any(|holder| holder != bank)
+        || series.all.values().any(|it| is_in_use(it)))
 }
 
 #[cfg(test)]

@@ -11,11 +11,11 @@ use tidewater_protocol::orders::NightName;
 use tidewater_tables::{Field, Grid, Table};
 
 /// By the result's index. A damaged one is made again.
-pub(super) const BRIEFS: tidewater_base::Table<u64, Brief> =
+pub(super) const BRIEFS: tidewater_base::Table<u64, Brief, tidewater_base::Mendable> =
     tidewater_base::Table::public("result-brief", 1);
 
 /// Likewise, for a session that read kept nights.
-pub(super) const READINGS: tidewater_base::Table<u64, Reading> =
+pub(super) const READINGS: tidewater_base::Table<u64, Reading, tidewater_base::Mendable> =
     tidewater_base::Table::public("result-reading", 1);
 
 #[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]

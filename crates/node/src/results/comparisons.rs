@@ -8,19 +8,21 @@ use super::{
 };
 use crate::{api::*, hub::Hub, loaded::Loaded};
 use serde::{Deserialize, Serialize};
-use tidewater_base::Table;
+use tidewater_base::{Mendable, Table};
 use tidewater_program::nets_plain_amounts;
 use tidewater_protocol::orders::NightName;
 use tidewater_report::{Before, Comparison, Night, Recollection};
 
 /// By the result's index. A damaged one is made again.
-pub(super) const REPORTS: Table<u64, KeptReport> = Table::public("comparison", 2);
+pub(super) const REPORTS: Table<u64, KeptReport, Mendable> = Table::public("comparison", 2);
 /// The night that each was compared with, so that one which is made again says the same.
-pub(crate) const COMPARED_WITH: Table<u64, Option<String>> = Table::public("compared-with", 1);
+pub(crate) const COMPARED_WITH: Table<u64, Option<String>, Mendable> =
+    Table::public("compared-with", 1);
 /// The reports that were made while no member served their night before, each with that night's index.
-const AWAITED: Table<u64, u64> = Table::public("awaited-night", 1);
+const AWAITED: Table<u64, u64, Mendable> = Table::public("awaited-night", 1);
 /// What each report that an upgrade has dropped knew of earlier nights, which may be discarded.
-pub(crate) const INHERITED: Table<u64, Recollection> = Table::public("inherited-breaches", 1);
+pub(crate) const INHERITED: Table<u64, Recollection, Mendable> =
+    Table::public("inherited-breaches", 1);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct KeptReport {

@@ -6,10 +6,10 @@ use crate::{
     hub::Hub,
     proposals::stored,
 };
-use tidewater_base::Table;
+use tidewater_base::{Mendable, Table};
 
 /// By the result's index. It outlasts the result.
-const CUTOFFS: Table<u64, Option<u64>> = Table::public("result-cutoff", 1);
+const CUTOFFS: Table<u64, Option<u64>, Mendable> = Table::public("result-cutoff", 1);
 
 /// The cut-off in a result's terms, unless it was manual or those are not here.
 pub(crate) fn cutoff(hub: &Hub, summary: &ResultSummary) -> Result<Option<u64>, Problem> {

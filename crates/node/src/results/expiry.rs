@@ -80,20 +80,25 @@ pub(crate) async fn discard_old(hub: Arc<Hub>) {
 
 /// The results that no member serves, and that the bank would still keep.
 ///
-/// A term begins anew on an empty disk, and a certificate has no time. So only the date of an order's night can show
-/// that the bank would have discarded it too. Nothing is erased on that word.
+/// A term begins anew on an empty disk, and a certificate has no time. So only the times of a night's records, or the
+/// date of an order's night, can show that the bank would have discarded it too. Nothing is erased on that word.
 pub(crate) fn missed(hub: &Hub, view: &NodeView) -> Vec<String> {
     let mut lost = view.engine.lost_results.clone();
     if let Some(term) = hub.config.retention().filter(|_| !lost.is_empty()) {
-        let last_due = utc_date((unix_ms() / 1000).saturating_sub(term.as_secs()));
+        let due_ms = unix_ms().saturating_sub(term.as_millis() as u64);
+        // A night's result may come on the day after its date.
+        let last_due = utc_date((due_ms / 1000).saturating_sub(2 * 86_400));
         let orders = view.given_orders();
         let is_due = |name: &str, prefix: &str| {
             is_night_of(name, prefix)
                 && date_in(name, prefix).is_some_and(|date| date.to_string() <= last_due)
         };
-        lost.retain(|name| !orders.keys().any(|prefix| is_due(name, prefix)));
+        lost.retain(|(name, by_ms)| {
+            by_ms.is_none_or(|by_ms| by_ms > due_ms)
+                && !orders.keys().any(|prefix| is_due(name, prefix))
+        });
     }
-    lost
+    lost.into_iter().map(|(name, _)| name).collect()
 }
 
 /// Leaves with the peers what later reports will no longer find in these results. Says whether those may go.

@@ -7,11 +7,11 @@ use crate::{
     hub::Hub,
 };
 use serde::{Deserialize, Serialize};
-use tidewater_base::Table;
+use tidewater_base::{Mendable, Table};
 use tidewater_program::declarations;
 
 /// By the result's index. A damaged one is made again.
-pub(super) const FACTS: Table<u64, Facts> = Table::public("report-facts", 1);
+pub(super) const FACTS: Table<u64, Facts, Mendable> = Table::public("report-facts", 1);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Facts {

@@ -15,17 +15,17 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Digest, Disk, Revision, Table, codec};
+use tidewater_base::{Digest, Disk, Mendable, Revision, Table, codec};
 use tidewater_protocol::name_digest;
 use tidewater_report::{Changes, Sighting};
 
 /// By the digest of the session's name, and by serial. So none replaces one that cannot be read just now.
-const NOTES: Table<(Digest, u64), Sealed> = Table::secret("night-note", 1);
+const NOTES: Table<(Digest, u64), Sealed, Mendable> = Table::secret("night-note", 1);
 /// The same for the records of books, which the engine commits with the book. Their serials are apart from the others'.
-const BOOK_NOTES: Table<(Digest, u64), Sealed> = Table::secret("archive/book-record", 1);
+const BOOK_NOTES: Table<(Digest, u64), Sealed, Mendable> = Table::secret("archive/book-record", 1);
 const FIRST_BOOK_SERIAL: u64 = 1 << 63;
 /// What goes with a [`Note::Unconfirmed`], by that note's key. In a record it follows the note, where 0.5.0 does not look.
-const CHANGES: Table<(Digest, u64), Changes> = Table::public("noted-changes", 1);
+const CHANGES: Table<(Digest, u64), Changes, Mendable> = Table::public("noted-changes", 1);
 /// The notes of refused books that later ones have replaced, until their records are discarded.
 const REPLACED_NOTES: Table<(Digest, u64), ()> = Table::public("replaced-notes", 1);
 /// The notes that the disk has failed to give, until the bank's records give that night's back.
@@ -147,7 +147,7 @@ impl Noted {
     }
 }
 
-fn table_of(serial: u64) -> Table<(Digest, u64), Sealed> {
+fn table_of(serial: u64) -> Table<(Digest, u64), Sealed, Mendable> {
     if serial < FIRST_BOOK_SERIAL { NOTES } else { BOOK_NOTES }
 }
 

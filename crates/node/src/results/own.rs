@@ -14,17 +14,17 @@ use crate::{
     hub::Hub,
 };
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, Disk, Table};
+use tidewater_base::{Digest, Disk, Mendable, Table};
 use tidewater_program::{Status, nets_plain_amounts};
 use tidewater_protocol::{Offer, archive::listing, name_digest};
 use tidewater_report::Positions;
 use tidewater_tables::is_clearing;
 
 /// By the result's index.
-pub(crate) const POSITIONS: Table<u64, Own> = Table::secret("positions", 1);
+pub(crate) const POSITIONS: Table<u64, Own, Mendable> = Table::secret("positions", 1);
 
 /// What takes the place of those that could not be read. They lie apart, as the next start may read those again.
-pub(super) const STAND_INS: Table<u64, Own> = Table::secret("stand-in-positions", 1);
+pub(super) const STAND_INS: Table<u64, Own, Mendable> = Table::secret("stand-in-positions", 1);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Own {

@@ -5,12 +5,12 @@ use crate::{
     api::{Level, Problem, ResultSummary},
     hub::Hub,
 };
-use tidewater_base::{Digest, Table};
+use tidewater_base::{Digest, Mendable, Table};
 use tidewater_program::Status;
 use tidewater_report::Positions;
 
 /// Each with its place in the catalogue. By the digest of the input, and by [`Level`].
-pub(super) const RECOVERED: Table<(Digest, u64), Vec<(u32, i128)>> =
+pub(super) const RECOVERED: Table<(Digest, u64), Vec<(u32, i128)>, Mendable> =
     Table::secret("recovered-positions", 1);
 
 /// Adds those of the input that a result counts. Gives the keys of what it has used.

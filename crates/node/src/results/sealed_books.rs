@@ -9,16 +9,17 @@ use crate::{
     hub::{Hub, NodeView},
 };
 use bytes::Bytes;
-use tidewater_base::{Digest, Raw, Table, codec};
+use tidewater_base::{Digest, Mendable, Raw, Table, codec};
 use tidewater_protocol::{
     name_digest,
     records::{Content, Sealer},
 };
 
 /// The readable copies of this bank's figures, by the digest of the session's name and a number for each submission.
-pub(super) const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
+pub(super) const BOOKS: Table<(Digest, u64), Vec<i128>, Mendable> = Table::secret("report-book", 1);
 /// Under the keys that their readable copies had.
-pub(super) const SEALED_BOOKS: Table<(Digest, u64), Raw> = Table::secret("sealed-book", 1);
+pub(super) const SEALED_BOOKS: Table<(Digest, u64), Raw, Mendable> =
+    Table::secret("sealed-book", 1);
 
 fn id(key: &(Digest, u64)) -> Digest {
     Digest::of("tidewater 1 sealed book", key)

@@ -7,11 +7,11 @@ use crate::{
     hub::{Hub, NodeView, blocking},
 };
 use std::sync::Arc;
-use tidewater_base::{Digest, Table};
+use tidewater_base::{Digest, Mendable, Table};
 use tidewater_protocol::ledger::Ended;
 
 /// Each with the fingerprint of its roster, oldest first.
-const LAST_ENDED: Table<(), Vec<(Digest, Ended)>> = Table::public("last-ended", 1);
+const LAST_ENDED: Table<(), Vec<(Digest, Ended)>, Mendable> = Table::public("last-ended", 1);
 const MAX_KEPT: usize = 256;
 
 impl NodeView {

@@ -11,6 +11,7 @@ use tidewater_base::Digest;
 use tidewater_protocol::{
     Cutoff, Phase,
     decisions::Subject,
+    orders::is_waiting_book,
     orders::{LATEST_JOIN_S, LOOK_BACK_S, Remark},
     series::{Series, Signer},
 };
@@ -18,8 +19,8 @@ use tidewater_protocol::{
 const PENDING: &str = "a change of this order waits for the ledger";
 const NO_TABLES: &str = "it waits for a publication, and for `schedule review` at more banks than can be faulty. As many can \
      give their own tables to `schedule set` instead";
-const BY_HAND: &str = "each bank gives `tidewater approve` its name, its terms and the same new `--cutoff`, or skips it \
-     with `tidewater cancel`";
+const LATE: &str = "opens late once more banks than can be faulty have submitted a book for it. Or each bank gives \
+     `tidewater approve` its name, its terms and the same new `--cutoff`, or skips it with `tidewater cancel`";
 
 impl Standing {
     /// [`Standing::next`], but for sessions that have their results, or that this bank or a quorum has cancelled.
@@ -49,14 +50,15 @@ impl Standing {
         (cutoff_unix_s <= now_s).then_some(MissingNight { name, cutoff_unix_s })
     }
 
-    /// Whether a night of this order's has passed with no sign of an approval. No order is the first to give one then.
+    /// Whether a night of this order's has passed with no sign of an approval. It then opens only for waiting books.
     fn is_missed(&self, view: &NodeView, night: &Scheduled, now_s: u64) -> bool {
         let (engine, name, cutoff_s) = (&view.engine, &night.name, night.cutoff_unix_s);
         let is_offered =
             engine.approvals.iter().any(|it| it.name == *name && it.cutoff == Cutoff::At(cutoff_s));
         let callers = |it: &Series| engine.series.decisions.callers(name, it.terms);
+        let due = engine.decisions.latest(&Subject::Due(name.clone()));
         let is_called = view.followed(self).map_or(0, callers) > 0
-            || engine.decisions.in_force(&Subject::Due(name.clone())).is_some();
+            || due.is_some_and(|due| due.in_force().is_some() && !is_waiting_book(due));
         let is_known = view.session(name).is_some()
             || view.order_view().has_run(name)
             || engine.carried.contains_key(name)
@@ -79,9 +81,7 @@ impl Standing {
                 format!("{} nights from {} to {}", nights.len(), first.name, last.name)
             }
         };
-        Some(format!(
-            "this node has seen no approval in time for {names}. To run such a night, {BY_HAND}"
-        ))
+        Some(format!("this node has seen no approval in time for {names}. Such a night {LATE}"))
     }
 
     /// The latest night since this order's last result that was due, and has ended without one.
@@ -228,6 +228,21 @@ impl NodeView {
         all
     }
 
+    /// Takes note of a book for a session that is not here. That may open a night which an order has missed.
+    pub fn note_waiting_book(&self, name: &str) {
+        let now_s = super::clocks::common_unix_ms(self) / 1000;
+        let is_missed = |order: &Standing| {
+            order.named(name).is_some_and(|night| {
+                now_s < night.cutoff_unix_s + LATEST_JOIN_S && order.is_missed(self, &night, now_s)
+            })
+        };
+        if let Some(service) = &self.service
+            && self.given_orders().values().any(|order| is_missed(order))
+        {
+            service.tell(tidewater_protocol::Input::BookWaits(name.to_owned()));
+        }
+    }
+
     /// When a standing order will approve the session of this name, to follow "its standing order",
     /// and whether waiting for that may help.
     pub fn awaited_approval(&self, name: &str) -> Option<(String, bool)> {
@@ -251,9 +266,7 @@ impl NodeView {
             (Some(error), _) => (format!("cannot approve it: {error}"), is_ahead || may_join),
             // The job waits on, so that it files as soon as the banks have approved the night.
             _ if may_join && order.is_missed(self, &night, now_s) => {
-                let cause = "will not be the first, as the cut-off has passed and this node has seen no \
-                             bank approve it in time";
-                (format!("{cause}. To run the night, {BY_HAND}"), true)
+                (format!("has seen no bank approve it by its cut-off. The night {LATE}"), true)
             }
             (None, Some(note)) => (format!("has not yet: {note}"), true),
             _ if now_s < night.approval_unix_s => {

@@ -2,13 +2,13 @@
 
 use super::{Documents, Standing};
 use std::sync::Arc;
-use tidewater_base::{Digest, Disk, Table};
+use tidewater_base::{Digest, Disk, Mendable, Table};
 
-pub(crate) const DOCUMENTS: Table<Digest, Standing> = Table::secret("order-documents", 1);
+pub(crate) const DOCUMENTS: Table<Digest, Standing, Mendable> = Table::secret("order-documents", 1);
 
 pub(crate) fn all(disk: &mut dyn Disk) -> Documents {
     let digests = DOCUMENTS.keys(disk);
-    let read = |digest| Some((digest, Arc::new(DOCUMENTS.get(disk, &digest)?.hashed())));
+    let read = |digest| Some((digest, Arc::new(DOCUMENTS.salvage(disk, &digest)?.hashed())));
     digests.into_iter().filter_map(read).collect()
 }
 

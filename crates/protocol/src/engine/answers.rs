@@ -51,11 +51,14 @@ impl Engine {
         self.tasks.results.lost_rosters()
     }
 
-    /// The sessions whose results no member serves, and that this bank has not discarded.
-    pub fn lost_results(&self) -> Vec<String> {
-        let lost =
-            self.tasks.results.passed_over().filter(|it| !self.tasks.records.has_discarded(*it));
-        lost.map(|(_, name)| name.clone()).collect()
+    /// The sessions whose results no member serves, and that this bank has not discarded. Each has a
+    /// [time by which it had its result](crate::records::Records::had_result_by), if that is known.
+    pub fn lost_results(&self) -> Vec<(String, Option<u64>)> {
+        let (Tasks { records, results, .. }, members) = (&self.tasks, &self.shared.identity.roster);
+        let dated = |(roster, name): (_, &String)| {
+            (name.clone(), records.had_result_by(crate::records::Bucket::of(roster, name), members))
+        };
+        results.passed_over().filter(|it| !records.has_discarded(*it)).map(dated).collect()
     }
 
     /// Whether this party has its own records, and the results of this roster that they belong to.

@@ -420,12 +420,20 @@ impl Conduct for Engine {
             Input::Damaged(place) => {
                 self.tasks.results.note_damage(disk, &mut self.tasks.proposals, place)
             }
+            Input::Recount => {
+                self.tasks.results.recount(disk, &mut self.tasks.proposals);
+                self.review.owe();
+            }
+            Input::BookWaits(night) if self.shared.active => crate::orders::say_book_waits(
+                &mut self.shared.cx(clock, disk, &Links::default()),
+                night,
+            ),
             Input::Expire(place) if self.shared.active || self.shared.has_left() => {
                 let Tasks { results, proposals, .. } = &mut self.tasks;
                 results.expire(disk, &self.shared.ledger, proposals, place);
                 self.tasks.records.review_discard(&self.tasks.results, place);
             }
-            Input::Expire(_) | Input::ChoreDone | Input::DamagedRecord => {}
+            Input::Expire(_) | Input::BookWaits(_) | Input::ChoreDone | Input::DamagedRecord => {}
             Input::Parting(pieces) => self.tasks.records.take_parting(disk, pieces),
             Input::FormerReaders(keys) => {
                 let links = Links::default();

@@ -32,6 +32,11 @@ impl Review {
         begins
     }
 
+    /// Asks for one, although the ledger has not changed.
+    pub fn owe(&mut self) {
+        self.owed = true;
+    }
+
     /// When the review that is owed may begin.
     pub fn wake(&self) -> Option<Duration> {
         self.owed.then_some(self.allowed)

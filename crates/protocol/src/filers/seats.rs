@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Digest, Disk, HashTree, PublicKey, Table};
+use tidewater_base::{Digest, Disk, HashTree, Mendable, PublicKey, Table};
 use tidewater_evidence::{Attested, FoldedBook, Leaf, Outcome, Reported, SeatProof, SeatsRoot};
 
 /// By the [`key_of`] each session's name. None is ever discarded.
-pub(super) const SEATS: Table<Digest, Seats> = Table::public("archive/seats", 1);
+pub(super) const SEATS: Table<Digest, Seats, Mendable> = Table::public("archive/seats", 1);
 /// Every filer's key that this member has seen in a register or a leaf. Its listener answers no other.
-pub const KNOWN_FILERS: Table<(), BTreeSet<PublicKey>> = Table::public("archive/filers", 1);
+pub const KNOWN_FILERS: Table<(), BTreeSet<PublicKey>, Mendable> =
+    Table::public("archive/filers", 1);
 
 pub(super) fn key_of(session: &str) -> Digest {
     Digest::of("tidewater 1 seats' name", session)

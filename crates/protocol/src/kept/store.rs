@@ -11,23 +11,24 @@ use crate::{
 use bytes::Bytes;
 use std::time::Duration;
 use tidewater_algebra::ring::{self, Column};
-use tidewater_base::{Digest, Disk, DiskError, Party, Raw, SECRET_PREFIX, Table};
+use tidewater_base::{Digest, Disk, DiskError, Mendable, Party, Raw, SECRET_PREFIX, Table};
 use tidewater_program::{kept::Description, limits::MAX_KEEP_DAYS};
 
 /// What the keys of that disk start with.
 pub const PREFIX: &str = "secret/kept/";
 
 /// The descriptions of kept nights, by their digests.
-pub const DESCRIPTIONS: Table<Digest, Description> = Table::public("archive/description", 1);
+pub const DESCRIPTIONS: Table<Digest, Description, Mendable> =
+    Table::public("archive/description", 1);
 /// The name of each night of which anything is saved, under each epoch of its that this is from, and its [`owner`].
-const NIGHTS: Table<((Digest, u64), Digest), String> = Table::secret("kept/night", 1);
+const NIGHTS: Table<((Digest, u64), Digest), String, Mendable> = Table::secret("kept/night", 1);
 /// This member's shares, by night and base. A later release reads this table, the two above, and a former base's shelves.
-const SHARES: Table<((Digest, u64), u64), Raw> = Table::secret("kept/shares", 1);
+const SHARES: Table<((Digest, u64), u64), Raw, Mendable> = Table::secret("kept/shares", 1);
 /// The z of a night's annex, until its keeper has it.
-const OPENED: Table<Digest, Raw> = Table::secret("kept/opened", 1);
+const OPENED: Table<Digest, Raw, Mendable> = Table::secret("kept/opened", 1);
 /// When an outdated member began to count a night's term, in milliseconds since the Unix epoch. Release 5 also
 /// noted when it saw each base.
-const SEEN: Table<Digest, (BaseId, u64)> = Table::secret("kept/seen", 1);
+const SEEN: Table<Digest, (BaseId, u64), Mendable> = Table::secret("kept/seen", 1);
 
 pub(super) fn digest(name: &str) -> Digest {
     Digest::of("tidewater 1 kept night's name", name)

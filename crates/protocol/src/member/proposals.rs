@@ -145,7 +145,10 @@ impl Proposals {
     ) -> Option<&Plan> {
         if !self.plans.contains_key(&digest) {
             // The nights of one job share its plan, so parked ones take no memory for theirs.
-            let proposal = PROPOSALS.get(disk, &digest)?;
+            let Some(proposal) = PROPOSALS.salvage(disk, &digest) else {
+                self.recount(disk);
+                return None;
+            };
             let job = Digest::of("tidewater 1 compiled job", &(&proposal.job, proposal.cold));
             let known = self.plans.values().find(|(other, _)| *other == job);
             let plan = known.map(|(_, plan)| plan.clone());

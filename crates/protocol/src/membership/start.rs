@@ -10,11 +10,11 @@ use crate::{
     ledger::Lasting,
 };
 use bytes::Bytes;
-use tidewater_base::{Digest, Disk, Raw, Roster, Table};
+use tidewater_base::{Digest, Disk, Mendable, Raw, Roster, Table};
 use tidewater_log::{Event, coin::Dealt};
 
 /// Encoded states, by the fingerprints of the epochs that each lies between.
-pub const STATES: Table<(Digest, Digest), Raw> = Table::public("archive/lasting", 1);
+pub const STATES: Table<(Digest, Digest), Raw, Mendable> = Table::public("archive/lasting", 1);
 
 /// The wait for an epoch's first state.
 #[derive(Default)]

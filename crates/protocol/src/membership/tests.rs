@@ -461,7 +461,7 @@ fn a_member_signs_only_what_it_has_saved_and_a_newcomer_takes_no_other_state() {
     assert!(signer.1.change.is_none());
     signer.turn(&mut bench, 0);
     let change = signer.1.change.clone().unwrap();
-    let state = STATES.get_bytes(&mut signer.0.disk, &(old, new.id())).unwrap();
+    let state = STATES.salvage_bytes(&mut signer.0.disk, &(old, new.id())).unwrap();
     // A restart in the old epoch must not erase it.
     let started = crate::EpochChange { successor: old, ..change.clone() };
     Start::default().begin(&mut signer.0.disk, &bench.members[1].roster, started);

@@ -2,6 +2,7 @@
 
 use super::{
     calendar::PlannedNight,
+    late::is_wanted,
     order::{LATEST_JOIN_S, StandingOrder},
     view::OrderView,
 };
@@ -31,6 +32,8 @@ pub(super) fn due_nights(cx: &Cx, view: &OrderView, order: &StandingOrder) -> Ve
         let is_called = |name: &&String| status.series.decisions.callers(name, series.terms) > 0;
         waiting.extend(due.clone().filter(is_called));
     }
+    let t = cx.committee.t();
+    waiting.extend(due.clone().filter(|name| is_wanted(&status.series.decisions, name, t)));
     // Those that it owes take turns behind the next, which would take their disk. Each try compiles the job.
     let next = upcoming(view, order);
     if now_s < next.approval_unix_s || view.has_run(&next.name) {

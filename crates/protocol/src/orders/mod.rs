@@ -11,6 +11,7 @@
 mod api;
 mod calendar;
 mod due;
+mod late;
 mod memo;
 mod names;
 mod newest;
@@ -24,6 +25,8 @@ mod view;
 
 pub use api::{OrderApproval, OrderHost, Orders, OrdersStatus, Remark, Setback};
 pub use calendar::{Calendar, PlannedNight};
+pub use late::is_waiting_book;
+pub(crate) use late::say_book_waits;
 pub use names::{NightName, date_in, is_night_of, session_name, utc_date, was_night_of};
 pub use order::{LATEST_JOIN_S, LOOK_BACK_S, StandingOrder};
 pub use reads::{bind_nights, undescribed};

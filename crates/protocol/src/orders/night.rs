@@ -4,6 +4,7 @@ use super::{
     api::{OrderApproval, OrderHost, Remark, Setback},
     calendar::PlannedNight,
     due::is_owed,
+    late::is_wanted,
     memo::{Memo, Stop},
     newest::scheduled,
     order::StandingOrder,
@@ -172,11 +173,12 @@ impl DueSession {
         if let Some(digest) = status.opened_on(&name).or(carried) {
             return self.join(view, turn, source.or(series.and_then(Source::in_force)), digest);
         }
-        // After the cut-off a bank only joins others. For a night from before its order that takes an
+        // After the cut-off a bank only joins others, unless books wait. For a night from before its order that takes an
         // honest one, or one liar could open a week of sessions that nobody meant to run.
         let needed = match self.night.cutoff_unix_s {
             cutoff_s if now_s < cutoff_s || approved.is_some() => 0,
             _ if is_owed(status, &self.order, &name) => 0,
+            _ if is_wanted(&status.series.decisions, &name, committee.t()) => 0,
             cutoff_s if self.order.since_unix_ms / 1000 < cutoff_s => 1,
             _ => committee.t() + 1,
         };
@@ -439,8 +441,9 @@ impl DueSession {
         })?;
         let (nights, status) = (view.chosen(&built), turn.status.clone());
         let wanted = self.bound.get(turn.cx, (source, nights.clone()), |cx| {
-            let load =
-                |digest| Ok((digest, DESCRIPTIONS.get_bytes(cx.disk, &digest).ok_or_else(absent)?));
+            let load = |digest| {
+                Ok((digest, DESCRIPTIONS.salvage_bytes(cx.disk, &digest).ok_or_else(absent)?))
+            };
             let described = nights.iter().filter_map(|(_, description)| *description);
             let found: BTreeMap<_, _> = described.map(load).collect::<Result<_, Setback>>()?;
             Ok(move || {

@@ -31,7 +31,7 @@
 //!   catalogue, of which only the breached ones are recorded.
 //! - A note for the report's warnings. Members can tell from its time that a book came late: A
 //!   round trip after the book, or seconds after an order's approval.
-//! - A standing order: Before `schedule set` exits 0.
+//! - A standing order: Before `schedule set` exits 0, and before the ledger names it in place of another.
 //! - An earlier roster's results: Once fewer than 2t+1 of that roster's members remain, or would
 //!   under a roster that the bank has approved. Here t is the greater of the two rosters'.
 //! - Its copies of such results: Before its node is ready for that roster.

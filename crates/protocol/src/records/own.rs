@@ -37,11 +37,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tidewater_base::{Digest, Disk, PublicKey, Roster, Table, codec};
+use tidewater_base::{Digest, Disk, Mendable, PublicKey, Roster, Table, codec};
 use tidewater_program::Plan;
 
 /// By record, the digest of the version that was sealed from this disk.
-const SEALED_HERE: Table<Digest, Digest> = Table::public("archive/record-sealed-here", 1);
+const SEALED_HERE: Table<Digest, Digest, Mendable> = Table::public("archive/record-sealed-here", 1);
 
 /// The results that one turn looks over, unless it has had to seal one.
 const PER_TURN: usize = 16;

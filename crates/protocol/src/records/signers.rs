@@ -20,6 +20,11 @@ fn serials(era: u16) -> (u64, u64) {
     (first, first | ((1 << TIME_BITS) - 1))
 }
 
+/// When its bank's clock says that a piece with this serial was signed, or a later time. It is in milliseconds.
+pub(super) fn unix_ms_of(serial: u64) -> u64 {
+    serial & serials(0).1
+}
+
 /// Every key that each bank has had, since there have been records.
 #[derive(Default)]
 pub(super) struct Signers {

@@ -15,12 +15,13 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tidewater_base::{Digest, Disk, Table};
+use tidewater_base::{Digest, Disk, Mendable, Table};
 
 /// By bank, record and index. A start reads these, and no bodies.
-const HEADS: Table<(Digest, (Digest, u64)), Head> = Table::public("archive/record-head", 1);
+const HEADS: Table<(Digest, (Digest, u64)), Head, Mendable> =
+    Table::public("archive/record-head", 1);
 /// By record and index.
-const PIECES: Table<(Digest, u64), Piece> = Table::public("archive/record-piece", 1);
+const PIECES: Table<(Digest, u64), Piece, Mendable> = Table::public("archive/record-piece", 1);
 
 /// How many readers one bank's word lets ask for copies. A night can have as many.
 const MAX_READERS: usize = 256;

@@ -11,7 +11,7 @@ use super::{
     piece::{Bucket, Head, Kind, Name, Piece, Spot, Tagged},
     results::Restorer,
     serve::{Lanes, answer_from},
-    signers::Signers,
+    signers::{Signers, unix_ms_of},
     store::Store,
     usage::FULL_PERCENT,
     wire::{Lane, Request},
@@ -25,6 +25,7 @@ use crate::{
         view::View,
         waits::Wait,
     },
+    decisions::{Decision, Subject, Vote},
     member::{desk::Desk, filing::OwnRecords, proposals::Proposals},
     membership::Copies,
     require,
@@ -173,9 +174,26 @@ impl Records {
 
     /// Whether over t members of this roster have at some time said that they discarded a night's result.
     pub fn is_discarded_by_many(&self, night: Bucket, roster: &Roster) -> bool {
+        self.discards(night, roster).count() > self.committee.t()
+    }
+
+    /// A time by which a night had its result, in milliseconds since the Unix epoch, if records show one. A certificate
+    /// has none, but this bank's positions and other banks' discards are recorded only after it.
+    pub fn had_result_by(&self, night: Bucket, roster: &Roster) -> Option<u64> {
+        let is_later = |head: &&Head| matches!(head.name.kind, Kind::Cells(_) | Kind::LastCells(_));
+        let own = self.store.own_in(night).filter(is_later).filter(|head| head.len > 0);
+        let own = own.map(|head| unix_ms_of(head.version.serial));
+        let mut discards = Vec::from_iter(self.discards(night, roster).map(unix_ms_of));
+        discards.sort_unstable();
+        // Liars may name any time.
+        own.chain(discards.get(self.committee.t()).copied()).min()
+    }
+
+    /// The serial of each member's record of its discard of a night's result.
+    fn discards(&self, night: Bucket, roster: &Roster) -> impl Iterator<Item = u64> {
         let banks = roster.cards().iter().map(|card| Name::of_bank(&card.name));
-        let discards = banks.map(|bank| Name { bucket: night, bank, kind: Kind::Discard });
-        discards.filter(|name| self.store.held(name.spot(0)).is_some()).count() > self.committee.t()
+        let discards = banks.map(move |bank| Name { bucket: night, bank, kind: Kind::Discard });
+        discards.filter_map(|name| Some(self.store.held(name.spot(0))?.0.serial))
     }
 
     /// A head of each whole copy of a night's result, and of only one from each bank.
@@ -339,6 +357,25 @@ impl Records {
         let is_forsaken = has_left
             && (cx.others().is_empty() || cx.after(&mut self.silence, cx.wait(Wait::Discarded)));
         results.awaits_copies = has_opened || !self.is_current && !is_forsaken;
+    }
+
+    /// Whether a vote would replace a standing order that has a record, by one whose record no quorum has yet. A lost
+    /// disk would then take both. An order that can get no record is not kept waiting for one.
+    pub(crate) fn holds_back(&self, cx: &Cx, vote: &Vote) -> bool {
+        let Vote::Decide(subject @ Subject::Order(_), new) = vote else { return false };
+        let old = cx.decisions().logged(subject).and_then(Decision::in_force);
+        let Some((old, new)) = old.zip(new.in_force()).filter(|(old, new)| old != new) else {
+            return false;
+        };
+        let record_of = |order| {
+            let kinds = self.store.own_in(Bucket::ORDERS).map(|head| head.name.kind);
+            let orders = kinds.filter(|kind| matches!(kind, Kind::Order(_)));
+            orders.map(|kind| (Bucket::ORDERS, kind, order)).find(|record| self.has(*record))
+        };
+        let may_get_one = !self.own.doubts_key(&self.store) && !self.own.has_lacked_room;
+        may_get_one
+            && record_of(old).is_some()
+            && !record_of(new).is_some_and(|it| self.is_kept(it))
     }
 
     pub(crate) fn may_regain_receipt(&self, results: &Results, session: &str) -> bool {

@@ -8,44 +8,44 @@ use crate::avss::Posted;
 use crate::{Attested, BookPosting, Certificate, Ending, Proposal, Receipt};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, Disk, Key, Party, Raw, SECRET_PREFIX, Table, codec};
+use tidewater_base::{Digest, Disk, Key, Mendable, Party, Raw, SECRET_PREFIX, Table, codec};
 use tidewater_evidence::{Annexed, NamedPart, Outcome, Outline, OwnRows};
 
 /// The proposals of results and of unfinished sessions.
-pub const PROPOSALS: Table<Digest, Proposal> = Table::public("archive/proposal", 1);
+pub const PROPOSALS: Table<Digest, Proposal, Mendable> = Table::public("archive/proposal", 1);
 /// Proposals that are kept although no result here names them.
 pub const KEPT: Table<Digest, ()> = Table::public("archive/kept", 1);
 /// Outcomes as certified. The newest may still await their certificates. The node's key takes the pads off its
 /// private outputs.
-pub const OUTCOMES: Table<Place, Outcome> = Table::secret("archive/outcome", 1);
+pub const OUTCOMES: Table<Place, Outcome, Mendable> = Table::secret("archive/outcome", 1);
 /// This bank's party, and its rows of each result's private outputs without their pads, which only the release
 /// that made them can take off.
-pub const OWN_ROWS: Table<Place, (Party, OwnRows)> = Table::secret("archive/own-rows", 1);
+pub const OWN_ROWS: Table<Place, (Party, OwnRows), Mendable> = Table::secret("archive/own-rows", 1);
 /// The certificates of delivered results. Each roster's have no gaps.
 pub const CERTIFICATES: Table<Place, Certificate> = Table::public("archive/certificate", 1);
 /// What t+1 members have signed of each result's annex. It is saved after the parts that it names.
-pub const ANNEXES: Table<Place, Attested<Annexed>> = Table::public("archive/annex", 1);
+pub const ANNEXES: Table<Place, Attested<Annexed>, Mendable> = Table::public("archive/annex", 1);
 /// The readers' parts of each result, by their digests. The newest may not be fixed yet.
-pub const PARTS: Table<(Place, Digest), Raw> = Table::public("archive/part", 1);
+pub const PARTS: Table<(Place, Digest), Raw, Mendable> = Table::public("archive/part", 1);
 /// The results that this bank has discarded, but for their certificates.
 pub const EXPIRED: Table<Place, ()> = Table::public("archive/expired", 1);
 /// The results that no member served in time. They are still sought.
 pub const PASSED_OVER: Table<Place, ()> = Table::public("archive/passed-over", 1);
 /// The passed-over results that a peer has offered, each with the longest document that this node
 /// had the memory for.
-pub const TOO_LONG: Table<Place, u64> = Table::public("archive/too-long", 1);
+pub const TOO_LONG: Table<Place, u64, Mendable> = Table::public("archive/too-long", 1);
 /// The results whose private outputs came when this bank's key of their day was gone.
 pub const NEEDS_KEY: Table<Place, ()> = Table::public("archive/needs-key", 1);
 /// The results in the order in which this bank's client sees them.
 pub const LISTING: Table<u64, Listed> = Table::public("archive/listing", 1);
 /// What opens the label of each of this bank's dealt inputs, by the input's digest.
-pub const OPENINGS: Table<Digest, Opening> = Table::secret("archive/book-opening", 1);
+pub const OPENINGS: Table<Digest, Opening, Mendable> = Table::secret("archive/book-opening", 1);
 /// What the log said of this bank's inputs whose receipts a lost disk never left with its peers.
-pub const POSTED: Table<Digest, Posted> = Table::public("archive/posted", 1);
+pub const POSTED: Table<Digest, Posted, Mendable> = Table::public("archive/posted", 1);
 /// This bank's receipts, by the digests of their inputs.
-pub const REGAINED: Table<Digest, Receipt> = Table::public("archive/receipt", 1);
+pub const REGAINED: Table<Digest, Receipt, Mendable> = Table::public("archive/receipt", 1);
 /// The sessions that ended before their seals, by the digests of their names.
-pub const ENDED: Table<Digest, (String, Ending)> = Table::public("archive/ended", 1);
+pub const ENDED: Table<Digest, (String, Ending), Mendable> = Table::public("archive/ended", 1);
 
 /// An input with the secrets behind its label.
 #[derive(Clone, Serialize, Deserialize)]

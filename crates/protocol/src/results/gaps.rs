@@ -16,7 +16,9 @@ use crate::{
         waits::Wait,
     },
     member::proposals::Proposals,
-    results::archive::{EXPIRED, NEEDS_KEY, OUTCOMES, OWN_ROWS, PASSED_OVER, Place, TOO_LONG},
+    results::archive::{
+        EXPIRED, NEEDS_KEY, OUTCOMES, OWN_ROWS, PASSED_OVER, PROPOSALS, Place, TOO_LONG,
+    },
     session::Request,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -126,6 +128,11 @@ impl Gaps {
         }
     }
 
+    /// Begins a new pass, as the disk may have more of the wanted results now.
+    pub fn look_again(&mut self) {
+        self.pass = Pass::default();
+    }
+
     /// Has the private outputs that lacked their key unpadded again.
     pub fn note_key(&mut self) {
         self.padded.clone().into_iter().for_each(|sequence| self.note_damage(sequence));
@@ -182,6 +189,12 @@ impl Gaps {
             self.padded.remove(&place.sequence);
         } else {
             self.padded.insert(place.sequence);
+            // It lacks no key if it has met damage. The pads come off once that is mended.
+            if !OUTCOMES.contains(cx.disk, &place)
+                || !PROPOSALS.contains(cx.disk, &verdict.proposal)
+            {
+                self.note_damage(place.sequence);
+            }
         }
     }
 
@@ -265,11 +278,11 @@ impl Gaps {
         verdict: &Verdict,
     ) {
         let place = Place { roster: epoch.roster.id(), sequence: verdict.sequence };
-        if !OWN_ROWS.contains(cx.disk, &place) || self.padded.contains(&place.sequence) {
-            self.unpad(cx, epoch, proposals, verdict);
-        }
         PASSED_OVER.remove(cx.disk, &place);
         self.forget_length(cx.disk, place);
         self.wanted.remove(&place.sequence);
+        if !OWN_ROWS.contains(cx.disk, &place) || self.padded.contains(&place.sequence) {
+            self.unpad(cx, epoch, proposals, verdict);
+        }
     }
 }

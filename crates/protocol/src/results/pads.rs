@@ -68,12 +68,12 @@ fn own_rows(
         return Some(OwnRows::new());
     }
     // A bank that could not afford the job has no rows, and may have no room for the others'.
-    let outline: Outline = codec::decode(&OUTCOMES.get_bytes(cx.disk, &place)?)?;
+    let outline: Outline = codec::decode(&OUTCOMES.salvage_bytes(cx.disk, &place)?)?;
     if let Some(rows) = outline.blank_rows(epoch.me) {
         return Some(rows);
     }
-    let mut outcome = OUTCOMES.get(cx.disk, &place)?;
-    let proposal = PROPOSALS.get(cx.disk, &digest)?;
+    let mut outcome = OUTCOMES.salvage(cx.disk, &place)?;
+    let proposal = PROPOSALS.salvage(cx.disk, &digest)?;
     let derived = epoch.secrets.as_ref().map(|secrets| pad_seed(secrets, place.roster, digest));
     let Some(seed) = derived.or_else(|| recovered_seed(cx.disk, epoch, place)) else {
         return recovered_rows(cx.disk, place);

@@ -180,6 +180,13 @@ impl Results {
         }
     }
 
+    /// Looks again at which documents are here, and so at the results that are sought.
+    pub fn recount(&mut self, disk: &mut dyn Disk, proposals: &mut Proposals) {
+        proposals.recount(disk);
+        let chains = self.earlier.values_mut().chain([&mut self.chain]);
+        chains.for_each(|chain| chain.gaps.look_again());
+    }
+
     /// Discards a result's documents, unless its session is still waiting for members.
     pub fn expire(
         &mut self,

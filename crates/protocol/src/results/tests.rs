@@ -163,7 +163,7 @@ fn a_private_output_that_is_in_doubt_is_not_said_to_need_a_key() {
         station.turn(&bench, |cx, _| {
             super::pads::save_own_rows(cx, &epoch, &proposals, first, proposal.digest())
         });
-        assert_eq!(OWN_ROWS.get(&mut station.disk, &first), Some((0, Vec::new())));
+        assert_eq!(OWN_ROWS.salvage(&mut station.disk, &first), Some((0, Vec::new())));
         assert_eq!(NEEDS_KEY.contains(&mut station.disk, &first), !has_key);
     }
 }

@@ -79,6 +79,11 @@ impl Deposits {
         self.owned_by(bank).find(|deposit| deposit.prefix == prefix && deposit.digest == digest)
     }
 
+    /// The members that have saved these tables, for any bank's order.
+    pub fn holders_of(&self, digest: Digest) -> impl Iterator<Item = &String> {
+        self.all.values().filter(move |it| it.digest == digest).flat_map(|it| &it.holders)
+    }
+
     /// The bytes that a bank's other orders leave for the tables of this prefix.
     pub fn room(&self, bank: &str, prefix: &str) -> usize {
         let others = self.owned_by(bank).filter(|deposit| deposit.prefix != prefix);

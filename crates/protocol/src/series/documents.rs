@@ -4,11 +4,11 @@ use crate::MAX_TABLES;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::marker::PhantomData;
-use tidewater_base::{Digest, Disk, Raw, Table, codec};
+use tidewater_base::{Digest, Disk, Mendable, Raw, Table, codec};
 use tidewater_program::Job;
 
 /// Those that some series needs, by their digests. Each value is a [`Document`]'s bytes.
-pub const DOCUMENTS: Table<Digest, Raw> = Table::public("archive/series-documents", 1);
+pub const DOCUMENTS: Table<Digest, Raw, Mendable> = Table::public("archive/series-documents", 1);
 
 /// Encoded [`StandingTerms`](super::StandingTerms), or tables, which are a job whose source only declares them.
 #[derive(Clone)]

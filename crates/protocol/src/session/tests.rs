@@ -309,7 +309,7 @@ fn a_member_with_the_outcome_may_abandon_until_that_is_fixed_and_then_never_sign
     bench.cast(0..2, computed());
     clerk.abandon(&bench, station, false).unwrap();
     clerk = Clerk::start(&bench, station);
-    station.turn(&bench, |cx, _| clerk.0.advance(cx, &mut clerk.2, &mut clerk.1));
+    station.turn(&bench, |cx, _| clerk.0.advance(cx, &mut clerk.2, &mut clerk.1, |_, _| false));
     station.order(&mut bench);
     bench.abandon(1..5, "night", 1);
     assert_eq!(bench.cast(5..7, computed()), Some(Rejected::WrongPhase));

@@ -70,7 +70,7 @@ impl Readers {
             Vote::In(_, Motion::Annex(annex::Motion::Saved(_, contents, _))) => {
                 for named in &contents.parts {
                     let key = PARTS.keys(disk).into_iter().find(|(_, it)| *it == named.digest);
-                    let part = key.and_then(|key| Part::decode(&PARTS.get_bytes(disk, &key)?));
+                    let part = key.and_then(|key| Part::decode(&PARTS.salvage_bytes(disk, &key)?));
                     let why = format!("party {party} votes for a part that it has not saved");
                     let part = part.ok_or(Promise::Completion.breach(why))?;
                     self.parts.insert(named.digest, part.values().cloned().collect());

@@ -144,7 +144,7 @@ fn recover(node: &mut Node, counted: &[(String, Name)], tally: &mut Tally) -> Re
     }
     for (session, opening) in counted {
         let input = &opening.kind.input().expect("it is an opening");
-        let proves = OPENINGS.get(disk, input).is_some_and(|it| it.posting.digest() == *input);
+        let proves = OPENINGS.salvage(disk, input).is_some_and(|it| it.posting.digest() == *input);
         Promise::Records
             .require(proves, || format!("bank {me} cannot prove its book for {session}"))?;
     }

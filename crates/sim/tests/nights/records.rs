@@ -137,7 +137,7 @@ fn a_receipt_that_a_lost_disk_never_had_comes_after_the_night() -> Outcome {
     ])?;
     world.set_snare(|_| false);
     world.play([Step::Restart(set([0])), Step::CaughtUp(0), Step::Wait(seconds(10))])?;
-    let receipt = REGAINED.get(world.disk(0), &input).expect("the receipt has come");
+    let receipt = REGAINED.salvage(world.disk(0), &input).expect("the receipt has come");
     assert_eq!(receipt.verify(&world.identity(0).roster), Ok(()));
     world.finish().map(drop)
 }

@@ -2,20 +2,24 @@
 
 use bytes::Bytes;
 use tidewater_base::{Disk, DiskError, SECRET_PREFIX};
-use tidewater_protocol::archive::holds;
+use tidewater_protocol::archive::{CERTIFICATES, holds};
 
-/// The node's own tables in which it passes over a damaged value.
+/// The node's own [mendable](tidewater_base::Mendable) tables.
 const SALVAGED: &[&str] = &[
     "awaited-night",
     "begun-changes",
     "compared-with",
     "comparison",
     "inherited-breaches",
+    "interrupted-figures",
+    "interrupted-proposal",
     "known-readers",
     "last-ended",
     "later-terms",
+    "link-key",
     "night-note",
     "noted-changes",
+    "order-documents",
     "positions",
     "recovered-positions",
     "report-book",
@@ -60,7 +64,8 @@ pub(super) fn read_all(
 ) -> Result<(), DiskError> {
     for key in old.keys("") {
         let table = key.strip_prefix(SECRET_PREFIX).unwrap_or(&key).split(['/', '@']).next();
-        let is_borne = holds(&key) || table.is_some_and(|it| SALVAGED.contains(&it));
+        let is_borne = holds(&key) && !key.starts_with(CERTIFICATES.name())
+            || table.is_some_and(|it| SALVAGED.contains(&it));
         let value = if is_borne { old.salvage(&key) } else { old.get(&key) };
         value.map_or(Ok(()), |value| take(&key, value))?;
     }
@@ -75,12 +80,11 @@ mod tests {
     #[test]
     fn an_upgrade_passes_over_damage_in_exactly_the_tables_in_which_a_node_does() {
         let files = tidewater_golden::sources(Path::new(env!("CARGO_MANIFEST_DIR")).join("src"));
-        let files = files.iter().filter(|file| !file.parent().unwrap().ends_with("upgrade"));
-        let code: String = files.flat_map(fs::read_to_string).collect();
+        let code: String = files.iter().flat_map(fs::read_to_string).collect();
         let salvaged = code.split("const ").filter_map(|item| {
-            let (constant, value) = item.split_once(';')?.0.split_once(':')?;
+            let (kind, value) = item.split_once('=')?;
             let table = value.split_once("Table::")?.1.split('"').nth(1)?;
-            (code.contains(&format!("{constant}.salvage")) && !super::holds(table)).then_some(table)
+            (kind.trim_end().ends_with("Mendable>") && !super::holds(table)).then_some(table)
         });
         let mut salvaged = Vec::from_iter(salvaged);
         salvaged.sort_unstable();

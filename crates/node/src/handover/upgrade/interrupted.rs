@@ -13,7 +13,7 @@ use crate::{
     hub::{Hub, NodeView},
 };
 use std::{sync::Arc, time::Duration};
-use tidewater_base::{Digest, Disk, DiskError, Release, Table};
+use tidewater_base::{Digest, Disk, DiskError, Mendable, Release, Table};
 use tidewater_protocol::{
     Proposal,
     decisions::{Command, Subject},
@@ -21,8 +21,8 @@ use tidewater_protocol::{
 };
 
 /// By the digest of the session's name, until its fate is settled.
-const PROPOSALS: Table<Digest, Proposal> = Table::public("interrupted-proposal", 1);
-const FIGURES: Table<Digest, Vec<i128>> = Table::secret("interrupted-figures", 1);
+const PROPOSALS: Table<Digest, Proposal, Mendable> = Table::public("interrupted-proposal", 1);
+const FIGURES: Table<Digest, Vec<i128>, Mendable> = Table::secret("interrupted-figures", 1);
 
 /// What approving a rerun means.
 pub(crate) const WARNING: &str = "This runs an interrupted session again, and this bank must submit \
@@ -32,7 +32,7 @@ pub(crate) const WARNING: &str = "This runs an interrupted session again, and th
 /// What an earlier release had saved of the bank's book for a session.
 pub(crate) fn saved_book(disk: &mut dyn Disk, name: &str) -> Option<SavedBook> {
     let name = name_digest(name);
-    let (figures, proposal) = FIGURES.get(disk, &name).zip(PROPOSALS.get(disk, &name))?;
+    let (figures, proposal) = FIGURES.salvage(disk, &name).zip(PROPOSALS.salvage(disk, &name))?;
     Some(SavedBook { format: FORMAT, figures, proposal })
 }
 
@@ -53,7 +53,7 @@ pub(crate) fn terms(hub: &Hub, old: &str, new: &str) -> Result<Proposal, Problem
         Some(Fate::Rerun(other)) => other == new || view.session(other).is_none(),
         Some(Fate::Settled) | None => false,
     };
-    let proposal = hub.transact(|disk| PROPOSALS.get(disk, &name_digest(old)))?;
+    let proposal = hub.transact(|disk| PROPOSALS.salvage(disk, &name_digest(old)))?;
     let proposal = proposal.filter(|_| is_free && refusal.code == Code::Closed).ok_or(refusal)?;
     let job = hub.transact(|disk| revived(disk, proposal.job))?;
     Ok(Proposal { job, ..proposal })

@@ -185,7 +185,7 @@ pub(super) fn nights(folder: &Folder) -> Result<BTreeMap<String, Proposal>, Erro
                 .filter(|it| has_publisher && alike.contains(&it.place.roster))
                 .filter(|it| is_night_of(&it.name, &prefix))
                 .max_by_key(|it| &it.name);
-            let last = last.and_then(|it| CERTIFICATES.salvage(disk, &it.place));
+            let last = last.and_then(|it| CERTIFICATES.get(disk, &it.place));
             let last = last.and_then(|it| PROPOSALS.salvage(disk, &it.statement.proposal));
             if last.is_none() && has_publisher && !order.gives_tables {
                 nights.remove(&prefix);

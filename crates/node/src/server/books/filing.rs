@@ -90,6 +90,7 @@ pub(crate) async fn submit(
     let revision = numbered.revision()?;
     let key = headers.get("idempotency-key").and_then(|key| parse_key(key.to_str().ok()?));
     let before = OwnBooks::of(&hub, &session).await?;
+    hub.view().note_waiting_book(&session);
     let terms = match reading_terms(&hub, &session).await {
         Ok(terms) => terms,
         Err(refusal) => {

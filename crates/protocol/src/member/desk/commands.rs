@@ -52,14 +52,23 @@ impl Desk {
     }
 
     /// Follows the bank's decisions and its submissions, and casts the votes that they call for.
-    pub fn advance(&mut self, cx: &mut Cx, proposals: &mut Proposals, results: &mut Results) {
+    /// It keeps back the votes that `awaits_record` picks.
+    pub fn advance(
+        &mut self,
+        cx: &mut Cx,
+        proposals: &mut Proposals,
+        results: &mut Results,
+        awaits_record: impl Fn(&Cx, &decisions::Vote) -> bool,
+    ) {
         self.awake.extend(cx.io.rest.take_woken());
         self.awake.retain(|name| self.filings.contains_key(name) && !cx.io.rest.has_named(name));
         self.drop_outdated(cx);
         self.take_up(cx, proposals, results);
         // Decisions go first, so that the votes which follow from them are ordered behind them.
         for vote in cx.io.outbox.due(cx.disk, cx.ledger) {
-            if vote.abandons().is_none_or(|name| results.permit_abandonment(cx.ledger, name)) {
+            if !awaits_record(cx, &vote)
+                && vote.abandons().is_none_or(|name| results.permit_abandonment(cx.ledger, name))
+            {
                 cx.vote(vote);
             }
         }

@@ -25,17 +25,18 @@ use crate::{
     Label, Purpose, avss::Posted, context::cx::Cx, decisions::Subject, results::archive::OPENINGS,
 };
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, Disk, PartySet, Revision, Seed, Table};
+use tidewater_base::{Digest, Disk, Mendable, PartySet, Revision, Seed, Table};
 
 /// Each name's submissions, by its digest.
-const SUBMISSIONS: Table<Digest, Saved> = Table::secret("archive/submissions", 1);
+const SUBMISSIONS: Table<Digest, Saved, Mendable> = Table::secret("archive/submissions", 1);
 /// The newest of them, while it may have to be dealt. This and its figures end with the roster, and are
 /// committed together. A crash may leave a submission without them, but then its client was told nothing.
 const DRAFTS: Table<Digest, Draft> = Table::public("draft", 1);
 const FIGURES: Table<Digest, Figures> = Table::secret("figures", 1);
 /// A copy of both, with their roster, for a submission that replaces one without a receipt. It is committed
 /// with the word that the other is replaced, so that no crash leaves the bank with neither.
-const SPARES: Table<Digest, (Digest, Draft, Figures)> = Table::secret("archive/spare-draft", 1);
+const SPARES: Table<Digest, (Digest, Draft, Figures), Mendable> =
+    Table::secret("archive/spare-draft", 1);
 
 /// Puts back the drafts that a crash took, and erases all copies.
 pub(crate) fn use_spares(disk: &mut dyn Disk, roster: Digest) {

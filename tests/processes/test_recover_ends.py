@@ -1,0 +1,100 @@
+"""`recover` always ends, and calls lost only what is."""
+
+import time
+
+import pytest
+from clock import Clock
+from codes import OUTDATED, REFUSED
+from consortium import PATIENCE, Consortium, each, order, soon, start
+from relay import relayed
+from releases import NEXT, OWN, Package, stage, switch_to, wait
+from steps import DAY, HOUR, running
+from test_records import long_job
+from test_recovery import key_of, positions, wipe
+from test_staging_faults import back_up, restore
+from test_staging_readiness import found_on_the_last_release
+
+
+def test_an_order_whose_tables_no_member_has_is_named_after_all_else_is_back(
+    consortium: Consortium,
+) -> None:
+    """Members rest before they fetch a bank's next tables, so its disk can go first."""
+    alder, birch, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    command = order("night", time.time() + 20 * HOUR)
+    alder.ok(*command, *long_job(consortium, "first")[0])
+    with running(alder, *command, *long_job(consortium, "second")[0], "--revision", 2):
+        assert soon(lambda: alder.json("schedule", "show")["revision"] == 2, PATIENCE, 0.05)
+    wipe(alder)
+    done = alder.run("recover", "--key", key_of(alder), "--timeout", 90)
+    assert done.returncode == 0 or "set it again" in done.stderr, done
+    assert positions(alder, "monday") == positions(birch, "monday")
+
+
+@pytest.mark.parametrize("release", [OWN, NEXT], ids=["to-this-release", "to-the-next"])
+def test_a_backup_from_before_the_staging_is_told_to_stage(
+    consortium: Consortium, package: Package, release: int
+) -> None:
+    nodes = found_on_the_last_release(consortium, package) if release == OWN else consortium.found()
+    *others, dogwood = nodes
+    consortium.night("monday", nodes)
+    back_up(dogwood)
+    if release == NEXT:
+        package.install(NEXT)
+    switch_to(release, others)
+    restore(dogwood)
+    dogwood.binary = str(package.root / f"lib/{OWN}/tidewater")
+    dogwood.start()
+    assert soon(lambda: dogwood.run("status").returncode == 0, PATIENCE)
+    done = dogwood.run("recover", "--key", key_of(dogwood), "--timeout", 60)
+    assert done.returncode == OUTDATED and f"upgrade stage {release}" in done.stderr, done
+    stage([dogwood], release)
+    wait([dogwood], release)
+    dogwood.ok("recover", "--key", key_of(dogwood))
+
+
+def test_only_a_result_that_the_bank_would_still_keep_is_called_lost(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
+    clock.move(time.time() - 11 * DAY)
+    alder, *others = nodes = consortium.found()
+    for name, days_ago in [("old", 10), ("young", 3)]:
+        clock.set(time.time() - days_ago * DAY, nodes)
+        consortium.night(name, nodes)
+        alder.ok("report", name)
+        alder.ok("recover", "--reseal")
+    alder.lose_disk()
+    each(lambda node: node.configure(keep_results='"10s"'), others)
+    clock.set(time.time(), others)
+    assert soon(lambda: all(it.run("result", "young").returncode for it in others), PATIENCE)
+    alder.configure(keep_results='"5d"')
+    start([alder])
+    done = alder.answer("recover", "--key", key_of(alder))
+    assert done.returncode == REFUSED and "young" in done.stderr, done
+    assert alder.json("status")["lost_results"] == ["young"]
+
+
+def test_a_disk_that_is_lost_during_a_change_of_an_order_keeps_the_order(
+    consortium: Consortium,
+) -> None:
+    """The disk goes as soon as the ledger names the new order, whose record is slower."""
+    with relayed(consortium) as relay:
+        alder, *others = consortium.found()
+        rows = "".join(f"{cell:0>200},g,1.00\n" for cell in range(4000))
+        catalogue = consortium.write("wide.csv", f"cell,group,limit\n{rows}")
+        job = ["--catalogue", catalogue, *consortium.currency]
+        alder.ok(*order("night", time.time() + 20 * HOUR), *job)
+        relay.delays = {("alder", node.folder.name): 0.15 for node in others}
+
+        def is_in_force() -> bool:
+            shown = alder.ok("schedule", "show")
+            return "2040-12-25" in shown and "waits for the ledger" not in shown
+
+        with running(alder, "schedule", "holidays", "night", "--add", "2040-12-25"):
+            assert soon(is_in_force, PATIENCE, 0.01)
+            alder.kill()
+        relay.delays = {}
+        wipe(alder)
+        alder.ok("recover", "--key", key_of(alder))
+        assert "2040-12-25" in alder.ok("schedule", "show")
