@@ -185,7 +185,13 @@ impl Recover {
             let mut opened = Opened::default();
             let ended = alike.chunks(AT_ONCE).try_for_each(|some| {
                 for (record, sealed) in some.iter().zip(self.fetch(context, some)) {
-                    let Some(sealed) = sealed? else { continue };
+                    let sealed = match sealed? {
+                        Ok(sealed) => sealed,
+                        Err(code) => {
+                            outcome.lost.extend((code == Code::Conflict).then(|| record.clone()));
+                            continue;
+                        }
+                    };
                     let Some(plain) = secrets.open(&sealed) else {
                         // An earlier run of this command has sealed it to the new key.
                         match self.reseal && record.is_from_this_disk && !record.has_other_key {
@@ -208,12 +214,19 @@ impl Recover {
         Ok(())
     }
 
-    /// Each record's bytes, unless the bank has discarded it since it was listed.
-    fn fetch(&self, context: &Context, records: &[SealedRecord]) -> Vec<Result<Option<Vec<u8>>>> {
+    /// Each record's bytes, unless the bank has discarded it since it was listed, or no member has all of it.
+    fn fetch(
+        &self,
+        context: &Context,
+        records: &[SealedRecord],
+    ) -> Vec<Result<Result<Vec<u8>, Code>>> {
         let fetch = |record: &SealedRecord| {
             self.insist(context, |node| match node.record(&record.id) {
-                Err(error) if error.code() == Some(Code::NotFound) => Ok(None),
-                answer => answer.map(Some),
+                Ok(sealed) => Ok(Ok(sealed)),
+                Err(error) => match error.code() {
+                    Some(code @ (Code::NotFound | Code::Conflict)) => Ok(Err(code)),
+                    _ => Err(error),
+                },
             })
         };
         thread::scope(|scope| {

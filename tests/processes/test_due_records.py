@@ -16,6 +16,14 @@ def catalogue(consortium: Consortium, cells: int, groups: int) -> list[object]:
     return ["--catalogue", path, *consortium.currency, "--disclose", "cells"]
 
 
+def count_positions(node: Node) -> int:
+    """How many records of positions the bank has."""
+    with suppress(tidewater.TidewaterError):
+        records = tidewater.Client.from_folder(node.folder)._line.ask("GET", "/v1/records")
+        return sum(record["kind"] == "positions" for record in records)
+    return 0
+
+
 def await_parting(members: list[Node]) -> None:
     for node in members:
         assert soon(lambda it=node: "a bank that has left" in it.log.read_text(), PATIENCE / 3)
@@ -33,14 +41,8 @@ def test_a_change_of_roster_that_follows_a_result_costs_no_record(consortium: Co
     each(lambda node: node.answer("cutoff", "monday"), nodes)
     everyone(nodes, "roster", "wait", roster[0])
 
-    def has_both(node: Node) -> bool:
-        """The groups' record came with the book. Reading the report would make the cells'."""
-        with suppress(tidewater.TidewaterError):
-            records = tidewater.Client.from_folder(node.folder)._line.ask("GET", "/v1/records")
-            return sum(record["kind"] == "positions" for record in records) == 2
-        return False
-
-    assert soon(lambda: all(map(has_both, nodes)), PATIENCE / 3)
+    # The groups' record came with the book. Reading the report would make the cells'.
+    assert soon(lambda: all(count_positions(node) == 2 for node in nodes), PATIENCE / 3)
 
 
 def test_a_leaver_hands_over_the_positions_of_a_result_that_it_had_as_a_member(

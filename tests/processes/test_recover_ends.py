@@ -5,30 +5,50 @@ import time
 import pytest
 from clock import Clock
 from codes import OUTDATED, REFUSED
-from consortium import PATIENCE, Consortium, each, order, soon, start
+from consortium import PATIENCE, Consortium, Done, Node, each, order, soon, start
+from expected import expect, racy_issue
 from relay import relayed
 from releases import NEXT, OWN, Package, stage, switch_to, wait
 from steps import DAY, HOUR, running
+from stored import values
 from test_records import long_job
 from test_recovery import key_of, positions, wipe
 from test_staging_faults import back_up, restore
 from test_staging_readiness import found_on_the_last_release
 
 
-def test_an_order_whose_tables_no_member_has_is_named_after_all_else_is_back(
-    consortium: Consortium,
-) -> None:
+def stands(node: Node, revision: int) -> bool:
+    shown = node.json("schedule", "show")
+    return shown["revision"] == revision and "waits for the ledger" not in str(shown)
+
+
+def lose_the_disk_beside_new_tables(consortium: Consortium) -> Done:
     """Members rest before they fetch a bank's next tables, so its disk can go first."""
-    alder, birch, *_ = nodes = consortium.found()
+    alder, *_ = nodes = consortium.found()
     consortium.night("monday", nodes)
     command = order("night", time.time() + 20 * HOUR)
     alder.ok(*command, *long_job(consortium, "first")[0])
     with running(alder, *command, *long_job(consortium, "second")[0], "--revision", 2):
-        assert soon(lambda: alder.json("schedule", "show")["revision"] == 2, PATIENCE, 0.05)
+        assert soon(lambda: stands(alder, 2), PATIENCE, 0.05)
     wipe(alder)
-    done = alder.run("recover", "--key", key_of(alder), "--timeout", 90)
+    return alder.run("recover", "--key", key_of(alder), "--timeout", 90)
+
+
+def test_an_order_whose_tables_no_member_has_is_named_after_all_else_is_back(
+    consortium: Consortium,
+) -> None:
+    done = lose_the_disk_beside_new_tables(consortium)
+    alder, birch, *_ = consortium.nodes
     assert done.returncode == 0 or "set it again" in done.stderr, done
     assert positions(alder, "monday") == positions(birch, "monday")
+
+
+@racy_issue("270: the ledger names an order before any member has its new long tables")
+def test_an_order_outlasts_a_disk_that_is_lost_while_its_long_tables_change(
+    consortium: Consortium,
+) -> None:
+    done = lose_the_disk_beside_new_tables(consortium)
+    expect(done.returncode == 0, done.stderr)
 
 
 @pytest.mark.parametrize("release", [OWN, NEXT], ids=["to-this-release", "to-the-next"])
@@ -98,3 +118,19 @@ def test_a_disk_that_is_lost_during_a_change_of_an_order_keeps_the_order(
         wipe(alder)
         alder.ok("recover", "--key", key_of(alder))
         assert "2040-12-25" in alder.ok("schedule", "show")
+
+
+def test_a_record_that_was_half_sent_holds_up_no_other(consortium: Consortium) -> None:
+    """A bank's terms that only it has approved are a record of several pieces."""
+    with relayed(consortium) as relay:
+        alder, *others = nodes = consortium.found()
+        consortium.night("monday", nodes)
+        before, job = positions(alder, "monday"), long_job(consortium)[0]
+        relay.delays = {("alder", node.folder.name): 0.1 for node in others}
+        with running(alder, "approve", "tuesday", *job, "--yes"):
+            assert soon(lambda: any(values(it, "record-piece") for it in others), PATIENCE, 0.01)
+            alder.kill()
+        relay.delays = {}
+        wipe(alder)
+        alder.ok("recover", "--key", key_of(alder), "--timeout", 60)
+        assert positions(alder, "monday") == before

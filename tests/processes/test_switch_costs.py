@@ -6,10 +6,13 @@ import shutil
 import time
 
 import pytest
+from clock import Clock
 from codes import UNSOUND
-from consortium import LAYOUT, PATIENCE, Consortium, Node, order, soon
+from consortium import LAYOUT, PATIENCE, Consortium, Node, order, soon, utc
+from expected import expect, known_issue
 from releases import NEXT, OWN, Package, approve, is_outdated, logs, stage, switch_to, wait
-from steps import HOUR
+from steps import HOUR, await_caught_up, everyone, rows
+from test_damage import QUERY
 from test_small_disks import disk_for
 from test_staging_readiness import found_on_the_last_release
 
@@ -27,8 +30,8 @@ def test_the_least_disk_that_staging_takes_holds_both_copies(
 ) -> None:
     """The switch reads the old archive through a copy of its index, while it writes the new one."""
     alder, *_ = nodes = found_on_the_last_release(consortium, package)
-    rows = "".join(f"c{cell},g{cell},1\n" for cell in range(4000))
-    job = ["--catalogue", consortium.write("wide.csv", f"cell,group,limit\n{rows}")]
+    lines = "".join(f"c{cell},g{cell},1\n" for cell in range(4000))
+    job = ["--catalogue", consortium.write("wide.csv", f"cell,group,limit\n{lines}")]
     for night in range(6):
         consortium.night(f"n{night}", nodes, job, consortium.write("b.csv", "cell,amount\nc1,2\n"))
     with disk_for(500, consortium.clearing, alder):
@@ -82,3 +85,63 @@ def test_a_node_that_missed_the_switch_stages_although_its_order_is_faulty(
     stage([dogwood], OWN)
     wait([dogwood], OWN)
     dogwood.ok("schedule", "clear", "night")
+
+
+def test_a_clock_that_is_ahead_begins_no_test_run(
+    consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    *_, dogwood = nodes = consortium.found()
+    package.install(NEXT)
+    stage(nodes)
+    approve(nodes, ago=-HOUR)
+    with monkeypatch.context() as patch:
+        Clock(patch, consortium.root).set(time.time() + HOUR, [dogwood])
+    # Twice as long as a node that is called serves on.
+    assert not soon(lambda: "the test run begins" in dogwood.log.read_text(), 12)
+    assert dogwood.json("status")["readiness"] != "upgrading"
+
+
+def switch_beside_a_dead_bank(
+    consortium: Consortium, nodes: list[Node], release: int, seconds: int
+) -> bool:
+    """The dead bank lacks its shares of a series' kept night."""
+    live, cutoff = nodes[:3], time.time() + HOUR
+    everyone(nodes, *order("night", cutoff, 120), *consortium.clearing, "--keep", "7d")
+    nodes[3].kill()
+    everyone(live, "watch", night := utc("night-%F", cutoff), "--until", "open")
+    consortium.file(night, live)
+    consortium.finish(night, live)
+    stage(live, release)
+    approve(live, "--need", 3, "--force", release=release)
+    for node in live:
+        logs(node, "the test run is over")
+    return live[0].run("upgrade", "wait", release, "--timeout", seconds).returncode == 0
+
+
+@pytest.mark.long
+def test_a_quorum_switches_to_the_next_release_beside_a_bank_that_lacks_a_kept_night(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    package.install(NEXT)
+    assert switch_beside_a_dead_bank(consortium, nodes, NEXT, PATIENCE - 10)
+    dogwood.start()
+    assert is_outdated(dogwood)
+    stage([dogwood])
+    wait(nodes)
+    assert await_caught_up(dogwood)
+    cedar.kill()
+    (night,) = alder.json("kept")
+    query = ["--program", consortium.write("query.tw", QUERY), "--read", night["name"]]
+    consortium.open("query", [alder, birch, dogwood], query)
+    assert rows(dogwood, "query", "total") == [{"total": "900.00"}]
+
+
+@known_issue("203: the switch from release 6 waits for every member's shares of each kept night")
+def test_a_quorum_switches_to_this_release_beside_a_bank_that_lacks_a_kept_night(
+    consortium: Consortium, package: Package
+) -> None:
+    nodes = found_on_the_last_release(consortium, package)
+    has_switched = switch_beside_a_dead_bank(consortium, nodes, OWN, 10)
+    assert has_switched or "Not every member holds" in nodes[0].ok("upgrade", "status")
+    expect(has_switched, "the dead bank holds up the switch")

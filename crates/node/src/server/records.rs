@@ -113,6 +113,8 @@ pub(super) async fn records(
 }
 
 /// Give one record, as an age file.
+///
+/// The code is `conflict` if the disk was lost before any member had all of it.
 #[utoipa::path(get, path = "/v1/records/{id}", params(("id" = String, Path)),
     responses((status = OK, body = FileBytes, content_type = "application/octet-stream",
         description = "Only a recovery key opens it.")))]
@@ -121,7 +123,13 @@ pub(super) async fn record(
     Path(id): Path<Digest>,
 ) -> Result<Response, Problem> {
     let service = hub.view().service()?.clone();
-    let read = service.query(move |engine, disk| engine.records().read(disk, id)).await?;
+    let read = service.query(move |engine, disk| match engine.records().torn(id) {
+        // Such a record belongs to a command that never ended. The status names an order that is lost.
+        Some(Kind::Terms(_) | Kind::Order(_)) => Ok(None),
+        Some(_) => Err(Problem::new(Code::Conflict, "no member has all of that record")),
+        None => Ok(engine.records().read(disk, id)),
+    });
+    let read = read.await??;
     let read = match read {
         None => blocking(move || sealed_books::read(&hub, id)).await?.map(Some),
         read => read,

@@ -145,12 +145,14 @@ impl Following {
                         && piece.body.len() <= cx.limits.tuning.piece_bytes
                         && signers.vouch_for(&piece)
                     {
-                        if store.put(cx.disk, &piece) {
-                            stored.push(piece.head);
-                        } else {
-                            let known =
-                                peer.refused.entry(piece.head.name.bank).or_insert(piece.head);
-                            *known = std::cmp::min_by_key(*known, piece.head, |head| head.len);
+                        let piece_bytes = cx.limits.tuning.piece_bytes;
+                        for (head, is_stored) in store.receive(cx.disk, &piece, piece_bytes) {
+                            if is_stored {
+                                stored.push(head);
+                            } else if store.is_news(&head) {
+                                let known = peer.refused.entry(head.name.bank).or_insert(head);
+                                *known = std::cmp::min_by_key(*known, head, |head| head.len);
+                            }
                         }
                     }
                 }

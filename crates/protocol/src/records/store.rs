@@ -1,6 +1,7 @@
 //! Every bank's records on this party's disk.
 
 use super::{
+    arriving::Arriving,
     piece::{Bucket, Head, Kind, Name, Piece, Spot, Version},
     room::{MAX_CAPS, RecordsRoom},
     usage::{MAX_COPIES, Usage},
@@ -69,6 +70,7 @@ pub(crate) struct Store {
     highest_damaged: u64,
     /// The pieces that a read has found damaged, until they are dropped.
     damaged: RefCell<BTreeSet<Spot>>,
+    pub(super) arriving: Arriving,
 }
 
 /// A record's bytes straight from the disk, if all of that version are there.
@@ -91,6 +93,7 @@ fn save(disk: &mut dyn Disk, piece: &Piece) {
 impl Store {
     /// All records, as `bank` holds them.
     pub fn load(disk: &mut dyn Disk, bank: Digest, tuning: &Tuning) -> Self {
+        Arriving::clear(disk);
         let keys = HEADS.keys(disk);
         Self::of(disk, bank, tuning, keys)
     }
@@ -139,6 +142,7 @@ impl Store {
             reader_marks,
             highest_damaged: 0,
             damaged,
+            arriving: Arriving::default(),
         };
         for key in keys {
             match HEADS.salvage(disk, &key) {
@@ -187,11 +191,12 @@ impl Store {
     /// Versions with one digest have the same bytes, so their pieces replace each other one by one. A record
     /// thus stays whole if its bank loses its disk while it signs that again.
     pub fn lacks(&self, spot: Spot, version: Version) -> bool {
-        self.record(spot).map(|(_, (known, _))| known).max().is_none_or(|known| {
-            known < version
-                || known.digest == version.digest
-                    && self.held(spot).is_none_or(|(held, _)| held < version)
-        })
+        !self.arriving.has(spot, version)
+            && self.record(spot).map(|(_, (known, _))| known).max().is_none_or(|known| {
+                known < version
+                    || known.digest == version.digest
+                        && self.held(spot).is_none_or(|(held, _)| held < version)
+            })
     }
 
     pub fn is_news(&self, head: &Head) -> bool {
@@ -443,6 +448,13 @@ impl Store {
     pub fn is_whole(&self, head: &Head) -> bool {
         self.record(head.spot()).filter(|(index, _)| *index < head.count).count()
             == head.count as usize
+    }
+
+    /// Whether all of another version of this piece's record is here.
+    pub(super) fn has_other_whole(&self, disk: &mut dyn Disk, head: &Head) -> bool {
+        let (first, bank) = (head.name.spot(0), head.name.bank);
+        self.held(first).is_some_and(|(known, len)| len > 0 && known.digest != head.version.digest)
+            && HEADS.salvage(disk, &(bank, (first.id, 0))).is_some_and(|old| self.is_whole(&old))
     }
 
     /// A record's bytes, if all are here.

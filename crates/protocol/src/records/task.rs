@@ -146,6 +146,15 @@ impl Records {
         Some(whole)
     }
 
+    /// The kind of this bank's record with this id, if part of it has never reached a quorum. No more of it will come.
+    pub fn torn(&self, id: Digest) -> Option<Kind> {
+        let head = self.store.own_with_id(id).filter(|head| !self.store.is_whole(head))?;
+        let followed = self.following.followed();
+        let has_heard = followed.len() + 1 >= self.committee.quorum()
+            || (self.following.compared() - followed).is_empty();
+        (self.is_current && has_heard).then_some(head.name.kind)
+    }
+
     /// Whether [`Input::Keep`](crate::Input::Keep) would make a record of this tag.
     pub fn is_due(&self, record: Tagged) -> bool {
         self.own.is_due(&self.store, record)

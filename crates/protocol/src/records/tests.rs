@@ -565,3 +565,41 @@ fn a_bank_keeps_no_other_banks_copy_of_a_result_that_it_has_discarded() {
         assert!(!store.drop_damaged(disk) && !store.lacks(head.spot(), head.version));
     }
 }
+
+#[test]
+fn a_long_record_stays_whole_until_all_of_its_next_version_has_come() {
+    let disk = &mut MemoryDisk::default();
+    let mut store = load(disk, 1 << 20);
+    let version = |serial| record(&bank(0), name(0, 0), serial, vec![serial as u8; 3 * PIECE]);
+    let mut receive = |pieces: &[Piece]| {
+        for piece in pieces {
+            assert!(store.is_news(&piece.head));
+            store.receive(disk, piece, PIECE);
+            assert!(!store.is_news(&piece.head));
+        }
+        (read(&store, disk, name(0, 0)).map(|whole| whole[0]), disk.keys("record-arriving").len())
+    };
+    assert_eq!(receive(&version(1)), (Some(1), 0));
+    assert_eq!(receive(&version(3)[1..]), (Some(1), 2));
+    // A whole version does not wait behind a later one that is torn.
+    assert_eq!(receive(&version(2)), (Some(2), 2));
+    assert_eq!(receive(&version(4)[..2]), (Some(2), 4));
+    assert_eq!(receive(&version(4)[2..]), (Some(4), 0));
+
+    assert_eq!(receive(&version(5)[..1]), (Some(4), 1));
+    let restarted = load(disk, 1 << 20);
+    assert!(restarted.is_news(&version(5)[0].head) && disk.keys("record-arriving").is_empty());
+}
+
+#[test]
+fn pieces_that_wait_for_the_rest_of_their_version_stay_within_the_cap() {
+    let disk = &mut MemoryDisk::default();
+    let mut store = load(disk, 20 * PIECE as u64);
+    for serial in 1..100 {
+        let name = name(0, serial % 2);
+        let pieces = record(&bank(0), name, serial, vec![serial as u8; 2 * PIECE]);
+        let sent = if serial <= 2 { &pieces[..] } else { &pieces[..1] };
+        sent.iter().for_each(|piece| drop(store.receive(disk, piece, PIECE)));
+        assert!(disk.keys("record-arriving").len() < 20);
+    }
+}

@@ -115,7 +115,12 @@ impl Usage {
         self.of_books().max(self.results)
     }
 
-    /// The same in percent.
+    /// Whether so many more bytes would fit that cap.
+    pub fn has_room_for(self, bytes: u64) -> bool {
+        self.fullest() + bytes <= self.cap
+    }
+
+    /// What it takes of that cap, in percent.
     pub fn percent(self) -> u64 {
         self.fullest() * 100 / self.cap
     }

@@ -80,6 +80,7 @@ const LASTING: &[&str] = &[
     "secret/archive/submissions/",
     tidewater_protocol::kept::store::PREFIX,
     "desk@",
+    "record-arriving/",
     "reputation@",
     "membership@",
 ];

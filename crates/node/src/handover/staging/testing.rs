@@ -8,7 +8,8 @@ use super::{
 use crate::{
     Error, Folder,
     folder::release,
-    hub::{Hub, NodeView, unix_ms},
+    hub::{Hub, NodeView},
+    schedule::agreed_unix_ms,
     service::{Service, names},
 };
 use std::{
@@ -102,7 +103,8 @@ impl Tester {
             (progress.run.change.digest(), progress.run.change.at?, progress.terms.to);
         let called = called.filter(|(by, _)| *by == approval).unwrap_or((approval, Instant::now()));
         let (_, since) = *self.called.insert(called);
-        let now = unix_ms() / 1000;
+        // A run that one clock begins alone has failed for good.
+        let now = agreed_unix_ms(view)? / 1000;
         let seconds = at.saturating_add(LAST_END_S).saturating_sub(now).min(LONGEST_S);
         let is_new = self.tested.is_none_or(|(last, _)| last != approval);
         if !is_new

@@ -84,6 +84,15 @@ mod tests {
         compile(short.into(), 4).unwrap();
     }
 
+    /// Known issue 225.
+    #[test]
+    #[should_panic = "the test run has fewer groups"]
+    fn a_test_run_has_a_registers_true_size() {
+        let (cells, group_of) = (labels(100_000), (0..100_000).collect());
+        let job = clearing(Disclosure::Groups, cells.clone(), cells, group_of, vec![1; 100_000]);
+        assert!(shortened(&job, 4).is_none(), "the test run has fewer groups");
+    }
+
     #[test]
     fn each_entry_of_a_table_stays_with_its_labels() {
         let source = "axis firm  axis year = 2\nparam weight[bank, firm, year]: integer\n\
