@@ -1,7 +1,7 @@
-//! Whose inputs a value depends on, worked out from the program alone.
+//! Whose inputs a value depends on in one plan, whose tables and ranges may rule some out.
 //!
-//! This errs towards a warning. A value counts as a total over the banks only if the program treats
-//! them all alike on the way to it.
+//! A kept night's description has this, and the circuit depends on it, so every party of a release must work it out
+//! alike. What a bank consents to goes by the [`Lineage`](crate::lineage::Lineage), which no table can change.
 
 use crate::build::Interval;
 use tidewater_base::PartySet;
@@ -15,8 +15,6 @@ pub(crate) struct Origin {
     pub pooled: PartySet,
     /// Whether that combining weighted the banks or chose among them, so that it may have kept one.
     pub singles_out: bool,
-    /// Whether a combined value was then compared with something.
-    pub compared: bool,
     /// Whether filers' inputs matter to it. How many of them are counted is not known ahead.
     pub filers: bool,
     /// Whether its expression names anything of a kept night.
@@ -29,17 +27,10 @@ pub(crate) struct Origin {
     /// What the entries can be if only one bank has any figure but zero, where that is known. For a
     /// value with a row from each bank, it is about the other banks' rows.
     pub alone: Option<Interval>,
-    /// Whether the program, its tables or a bank's choice tell some banks or positions from the others on the way to it.
-    pub by_name: bool,
     /// How much one of its entries can say.
     pub grain: Grain,
-    /// Whether it is [revealed](Origin::revealed) as one count or flag, which a single bank may decide.
-    pub is_tally: bool,
-    /// Whether it depends on a total by key, and on one of figures that may be negative.
-    pub matched: bool,
+    /// Whether it depends on a total by key of figures that may be negative.
     pub matched_signed: bool,
-    /// Whether it depends on `key`.
-    pub names_keys: bool,
 }
 
 /// How much one entry of a value can say, from the least to the most.
@@ -59,7 +50,7 @@ pub(crate) struct Strand {
     /// The banks whose own input shapes the entries at their position.
     pub own: PartySet,
     /// Whether something else tells the positions apart, such as an index or a rank.
-    uneven: bool,
+    pub uneven: bool,
     /// Whether that acts on the banks' own inputs, other than by being added to them.
     weighted: bool,
     /// Whether its positions have this session's inputs, and whether they have a kept night's rows.
@@ -127,9 +118,10 @@ impl Origin {
         }
     }
 
-    /// Whether an entry may be one bank's figure, however many hold one.
-    pub fn may_single_out(self) -> bool {
-        self.is_own() || self.singles_out || self.bins != 0
+    /// What stands for an array of nights that are all missing: the banks' own rows, or else their total.
+    pub fn of_missing(banks: usize, has_rows: bool) -> Self {
+        let own = Self::input((0..banks).collect());
+        if has_rows { own } else { own.summed(0) }
     }
 
     /// An axis in a set of them. `bank` and `peer` are in none, and a program's last axes may share a bit.
@@ -168,37 +160,18 @@ impl Origin {
                 is_kept: a.is_kept || b.is_kept,
             }
         };
-        // An input over `peer` that meets the peers' own figures lets its bank choose among them.
-        let chooses = |a: Self, b: Self, axis: usize| {
-            let is_choice = a.along[axis].uneven && a.along[axis].own.is_empty();
-            is_choice && a.is_own() && !b.along[axis].own.is_empty()
-        };
-        let is_chosen = (0..2).any(|axis| chooses(self, other, axis) || chooses(other, self, axis));
         Self {
             along: [0, 1].map(strand),
             pooled: self.pooled | other.pooled,
             singles_out: self.singles_out || other.singles_out,
-            compared: self.compared || other.compared,
             filers: self.filers || other.filers,
             kept: self.kept || other.kept,
             spread: self.spread | other.spread,
             bins: self.bins | other.bins,
             alone: None,
-            by_name: self.by_name || other.by_name || is_chosen,
             grain: Grain::Amount,
-            is_tally: false,
-            matched: self.matched || other.matched,
             matched_signed: self.matched_signed || other.matched_signed,
-            names_keys: self.names_keys || other.names_keys,
         }
-    }
-
-    /// The same as an output, of which each who learns it may get a single entry. One count or flag has no room for a
-    /// bank's figure. If the program treats all banks alike, it is about no particular bank either.
-    pub fn revealed(self, is_single: bool) -> Self {
-        let is_alike = !self.by_name && !self.kept && self.pooled.len() > 1;
-        let is_tally = self.singles_out && is_single && is_alike && self.grain != Grain::Amount;
-        Self { is_tally, singles_out: self.singles_out && !is_tally, ..self }
     }
 
     /// A product.
@@ -223,11 +196,6 @@ impl Origin {
             bent.along[axis].uneven |= !self.along[axis].own.is_empty() && !others.is_empty();
         }
         bent
-    }
-
-    /// A comparison with zero.
-    pub fn compared(self) -> Self {
-        Self { compared: self.compared || !self.pooled.is_empty(), ..self.bent() }
     }
 
     /// The sum along an axis.
@@ -256,7 +224,6 @@ impl Origin {
         let moved = |axes: u64| if axes & Self::bit(from) == 0 { 0 } else { Self::bit(to) };
         mapped.spread |= moved(self.spread);
         mapped.bins |= moved(self.bins);
-        mapped.by_name |= from.min(to) < self.along.len();
         mapped
     }
 
@@ -273,7 +240,6 @@ impl Origin {
     pub fn at(mut self, axis: usize, position: usize) -> Self {
         if let Some(strand) = self.along.get_mut(axis) {
             strand.own = strand.own.iter().filter(|&bank| bank == position).collect();
-            self.by_name = true;
         }
         self.chosen(axis)
     }

@@ -9,8 +9,8 @@ const LABELS: usize = 4;
 /// The most entries that one made-up table may have.
 const MAX_ENTRIES: usize = 1 << 22;
 
-/// A job of this program, with a few labels on each axis and 1 in each parameter. Its plan shows what the program
-/// reveals whatever its tables are. It says nothing of the costs, and some programs do not compile with it.
+/// A job of this program, with a few labels on each axis and 1 in each parameter. Its plan can
+/// say who learns each output. It says nothing of the costs, and some programs do not compile with it.
 pub fn with_sample_tables(job: &Job, banks: usize) -> Result<Job, Error> {
     let (declared, mut job) = (declarations(&job.source)?, job.clone());
     let quoted = syntax::labels(&job.source).into_iter().filter(|label| !label.is_empty());

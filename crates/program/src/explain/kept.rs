@@ -2,6 +2,8 @@
 
 use crate::Plan;
 use crate::kept::{Last, Period, Read};
+use crate::lineage::trace;
+use crate::syntax::parse;
 use tidewater_base::Committee;
 
 impl Plan {
@@ -43,9 +45,10 @@ impl Plan {
         let declared = self.declarations();
         let Some(period) = declared.keep_seconds.and_then(Period::new) else { return Vec::new() };
         let mut lines = vec![format!("Kept as shares for {period}:")];
-        for (array, keep) in declared.keeps.iter().zip(&self.circuit().keeps) {
-            let single =
-                if keep.origin.may_single_out() { ": has single banks' figures" } else { "" };
+        let traced = parse(&self.job().source).ok().and_then(|it| trace(&it, self.job()));
+        for (at, (array, keep)) in declared.keeps.iter().zip(&self.circuit().keeps).enumerate() {
+            let is_single = traced.as_ref().is_none_or(|it| it.keeps[at].may_single_out());
+            let single = if is_single { ": has single banks' figures" } else { "" };
             lines.push(format!("  {}{single} (line {})", self.describe(array), keep.line));
         }
         let until = until.unwrap_or_else(|| format!("{period} after the night"));

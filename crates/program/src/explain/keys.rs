@@ -2,6 +2,7 @@
 
 use crate::Plan;
 use crate::keys::{KeyKind, MOST_NUMBER};
+use crate::lineage::Lineage;
 use crate::origin::{Grain, Origin};
 
 const GUESSED: &str = "a bank can list any key that it can guess, and so learn this output for it. \
@@ -16,13 +17,17 @@ const SIGNED: &str = "it matches figures that may be negative. One bank can offs
 const NAMED: &str = "its reader can work out these keys, sees which bank lists each, and sees \
                      roughly how many keys that bank has.";
 
-/// The warnings of an output that has this origin.
-pub(super) fn warnings(origin: Origin, private: bool) -> impl Iterator<Item = String> {
+/// The warnings of an output that has this lineage, and this origin in a plan.
+pub(super) fn warnings(
+    lineage: Lineage,
+    origin: Origin,
+    private: bool,
+) -> impl Iterator<Item = String> {
     [
-        (origin.matched, if private { GUESSED } else { STEERED }),
-        (origin.matched && origin.grain != Grain::Flag, FIGURE),
+        (lineage.matched, if private { GUESSED } else { STEERED }),
+        (lineage.matched && origin.grain != Grain::Flag, FIGURE),
         (origin.matched_signed, SIGNED),
-        (origin.names_keys, NAMED),
+        (lineage.names_keys, NAMED),
     ]
     .into_iter()
     .filter(|(applies, _)| *applies)

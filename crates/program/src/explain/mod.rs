@@ -4,6 +4,9 @@ mod kept;
 mod keys;
 mod outputs;
 mod outsiders;
+mod verdict;
+
+pub use verdict::{unaggregated, warnings_without_tables};
 
 use crate::syntax::Decimal;
 use crate::{ArrayDeclaration, Footprint, InputDeclaration, LotSizes, Plan};
@@ -48,9 +51,7 @@ impl Plan {
         if !self.register().is_empty() {
             lines.push("  the same of the filers, and when each filed".into());
         }
-        lines.extend(self.describe_outputs());
-        lines.extend(self.describe_report());
-        lines.extend(self.describe_readers());
+        lines.push(self.explain_outputs());
         lines.extend(self.describe_keeps(until));
         lines.extend(self.describe_cost());
         lines.join("\n")

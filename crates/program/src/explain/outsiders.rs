@@ -1,6 +1,5 @@
 //! What filers and readers learn.
 
-use super::outputs::warnings;
 use crate::{Plan, library::split_outsiders};
 
 const PROBING: &str = "Each filer can now probe a threshold with its own figure, as a bank can. It \
@@ -19,20 +18,21 @@ impl Plan {
     pub(super) fn describe_readers(&self) -> Vec<String> {
         let with_nets = split_outsiders(&self.job().source).1.nets;
         let mut lines = Vec::new();
+        let judged = self.judged().split_off(self.declarations().outputs.len());
         for reader in &self.circuit().readers {
             lines.push(format!("The reader {:?}, with the key {}, gets:", reader.name, reader.key));
             lines.push("  all that is revealed to all".into());
-            let all = self.declarations().reader_outputs.iter().zip(&self.circuit().withheld);
-            for (output, held) in all.filter(|(output, _)| output.readers.contains(&reader.name)) {
+            let all = judged.iter().zip(&self.circuit().withheld);
+            for (it, held) in all.filter(|(it, _)| it.output.readers.contains(&reader.name)) {
+                let output = &it.output;
                 let more = match output.conditional {
                     true => " where its condition holds, and the condition itself",
                     false => "",
                 };
                 let array = self.describe(&output.array);
                 lines.push(format!("  {array}{more} (line {})", held.line));
-                lines.push(format!("    {}", self.sources(held.origins.value, false)));
-                lines
-                    .extend(warnings(output, &held.origins).map(|it| format!("    WARNING: {it}")));
+                lines.push(format!("    {}", self.sources(it)));
+                lines.extend(it.warnings().iter().map(|it| format!("    WARNING: {it}")));
             }
             let gets_nets = with_nets.iter().any(|(name, _)| *name == reader.name);
             lines.extend(gets_nets.then(|| format!("  {NETS}")));

@@ -4,6 +4,7 @@
 
 use super::{Description, KeptArray, NIGHT_AXIS};
 use crate::limits::MAX_NIGHTS;
+use crate::origin::Origin;
 use crate::{Job, declarations};
 use std::collections::BTreeSet;
 use tidewater_base::Digest;
@@ -87,6 +88,14 @@ impl Last {
 pub fn stand_in(job: &mut Job) -> Result<(), String> {
     let Some(Last { count, .. }) = Last::of(job) else { return Ok(()) };
     bind(job, &Vec::from_iter((0..count).map(|number| (Read::none(number), None))))
+}
+
+/// The [bits](Origin::bits) that the nights have for a job's `kept` line, unless all are missing.
+pub(crate) fn stored_origin(job: &Job, line: usize) -> Option<u8> {
+    let all: &[Bounds] = job.params.get(BOUNDS)?.as_chunks().0;
+    let nights = all.chunks_exact(Read::all_of(job).len().max(1)).nth(line)?;
+    let described = nights.iter().filter(|[_, _, digits, _]| *digits > 0);
+    described.map(|&[.., origin]| origin as u8).reduce(Origin::joint_bits)
 }
 
 /// The labels of an axis, if they come from the job's own tables.

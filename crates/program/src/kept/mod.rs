@@ -5,7 +5,7 @@ mod description;
 mod period;
 mod reading;
 
-pub(crate) use binding::{BOUNDS, Bounds, NOTES};
+pub(crate) use binding::{BOUNDS, Bounds, NOTES, stored_origin};
 pub use binding::{Last, Read, bind, stand_in, unbound};
 pub use description::{Description, KeptArray};
 pub use period::Period;

@@ -9,25 +9,8 @@ use tidewater_base::MAX_PARTIES;
 
 /// A longer count could spell an amount out.
 const COUNTS: Interval = Interval { low: 0, high: MAX_PARTIES as i128 };
-/// The most counts and flags that may stand side by side, since more could spell an amount out.
-const MOST_TALLIES: usize = 3;
-const MOST_COUNTS: usize = 1;
 
 impl Lowering<'_> {
-    /// Gives the outputs that are single counts or flags their warning back, if there are too many of them.
-    pub fn limit_tallies(&mut self) {
-        let circuit = &mut self.build.circuit;
-        let withheld = circuit.withheld.iter_mut().map(|held| &mut held.origins);
-        let all = circuit.origins.iter_mut().chain(withheld).map(|shown| &mut shown.value);
-        let tallies = Vec::from_iter(all.filter(|origin| origin.is_tally));
-        let counts = tallies.iter().filter(|origin| origin.grain == Grain::Count).count();
-        if tallies.len() > MOST_TALLIES || counts > MOST_COUNTS {
-            for origin in tallies {
-                (origin.is_tally, origin.singles_out) = (false, true);
-            }
-        }
-    }
-
     /// The [`Grain`] of an expression with this value and these operands.
     pub fn grain(&self, kind: &ExpressionKind, value: &Value, operands: &[Value]) -> Grain {
         let is_within = |range| self.build.range(value.node).is_ok_and(|own| own.is_within(range));

@@ -4,7 +4,7 @@ use super::{Axis, AxisInfo, BANK, Binding, Lowering, PEER, Value};
 use crate::build::Interval;
 use crate::circuit::{Keep, Nights, NodeId, Op, Reading};
 use crate::gates::truncate;
-use crate::kept::{BOUNDS, Bounds, NIGHT_AXIS, Read};
+use crate::kept::{BOUNDS, Bounds, NIGHT_AXIS, Read, stored_origin};
 use crate::limits::{MAX_KEPT_BYTES, MAX_NIGHTS};
 use crate::origin::Origin;
 use crate::syntax::{KeepStatement, Statement, StatementKind};
@@ -108,16 +108,13 @@ impl<'a> Lowering<'a> {
         let all: &[Bounds] = self.job.params.get(BOUNDS).map_or(&[], |all| all.as_chunks().0);
         let unfit = || self.build.error("the job does not describe this array in each night");
         // Nights with the same digits are read together, and widened together if need be.
-        let (mut ranges, mut bits) = (std::collections::BTreeMap::new(), None);
-        for &[low, high, digits, origin] in
-            all.chunks_exact(nights).nth(number).ok_or_else(unfit)?
-        {
+        let mut ranges = std::collections::BTreeMap::new();
+        for &[low, high, digits, _] in all.chunks_exact(nights).nth(number).ok_or_else(unfit)? {
             let range = Interval::new(low, high).map_err(|_| unfit())?.with_zero();
             let digits = usize::try_from(digits).map_err(|_| unfit())?;
             if digits > 0 {
                 let hull: &mut Interval = ranges.entry(digits).or_insert(range);
                 *hull = hull.hull(range);
-                bits = Some(Origin::joint_bits(origin as u8, bits.unwrap_or(origin as u8)));
                 if !(truncate::digits(self.build.base, *hull)..=MAX_DIGITS).contains(&digits) {
                     return Err(unfit());
                 }
@@ -125,12 +122,13 @@ impl<'a> Lowering<'a> {
         }
         let banks = self.axes[BANK].len;
         let own_axes = axes.iter().copied().filter(|axis| *axis != NIGHT);
-        let mut origin = Origin::from_bits(bits.unwrap_or(0), banks, own_axes);
+        let origin = match stored_origin(self.job, number) {
+            Some(bits) => Origin::from_bits(bits, banks, own_axes),
+            None => Origin::of_missing(banks, axes.contains(&BANK)),
+        };
         if ranges.is_empty() {
             // Nothing is computed from a missing night, so any range would do.
             ranges.insert(MAX_DIGITS, Interval::BIT);
-            let own = Origin::input((0..banks).collect());
-            origin = if axes.contains(&BANK) { own } else { own.summed(BANK) };
         }
         let mut node = self.build.constant(0)?;
         let mut hull = Interval { low: 0, high: 0 };

@@ -164,7 +164,6 @@ impl Lowering<'_> {
         let numbers = self.stacked(self.own(numbers, vec![axis]))?;
         let node = self.build.total_by_key(value.node, numbers.node, range)?;
         let mut origin = value.origin.plus(value.origin.summed(BANK)).bent();
-        origin.matched = true;
         origin.matched_signed |= is_signed;
         Ok(Value { node, origin, ..value })
     }
@@ -179,7 +178,7 @@ impl Lowering<'_> {
             );
         }
         let mut value = self.own(numbers, vec![axis]);
-        value.origin = Origin { names_keys: true, grain: Grain::Flag, ..value.origin };
+        value.origin.grain = Grain::Flag;
         Ok(value)
     }
 }

@@ -120,7 +120,6 @@ pub(crate) fn lower(
     if lowering.output_names.is_empty() {
         return Err(lowering.build.error("the program has no output"));
     }
-    lowering.limit_tallies();
     lowering.finish_keys(statements)?;
     let axes = lowering.axes.iter().map(|axis| (axis.name.into(), axis.len)).collect();
     Ok((lowering.build.finish(), axes))
@@ -137,8 +136,7 @@ impl Value {
 
     /// An array whose entries may differ along each of its axes.
     fn array(node: NodeId, axes: Vec<Axis>, scale: u32, origin: Origin) -> Self {
-        let by_name = origin.by_name || (!origin.is_own() && !axes.is_empty());
-        let origin = axes.iter().fold(Origin { by_name, ..origin }, |all, &axis| all.uneven(axis));
+        let origin = axes.iter().fold(origin, |all, &axis| all.uneven(axis));
         Self { node, axes, row_of: None, scale, origin }
     }
 

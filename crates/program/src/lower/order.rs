@@ -114,7 +114,7 @@ impl Lowering<'_> {
         let value = self.expression(value)?;
         let axis = self.axis_argument(axis)?;
         let (value, along, among) = self.along(value, axis)?;
-        let origin = value.origin.plus(value.origin.bent().summed(axis)).compared();
+        let origin = value.origin.plus(value.origin.bent().summed(axis)).bent();
         Ok(Value { node: self.build.rank(along, among)?, scale: 0, origin, ..value })
     }
 }

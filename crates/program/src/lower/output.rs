@@ -88,8 +88,7 @@ impl<'a> Lowering<'a> {
             self.open(condition)?;
         }
         self.is_for_readers = !output.readers.is_empty();
-        let mut value = self.shaped(&output.array, output.wrapping, &output.value)?;
-        value.origin = value.origin.revealed(value.axes.len() == usize::from(output.private));
+        let value = self.shaped(&output.array, output.wrapping, &output.value)?;
         if std::mem::take(&mut self.is_for_readers) {
             return self.withhold(output, &value);
         }

@@ -2,8 +2,8 @@
 
 use crate::clearing::Night;
 use crate::harness::{job, plan};
-use tidewater_program::library::{Disclosure, EXAMPLES};
-use tidewater_program::{Plan, with_sample_tables};
+use tidewater_program::library::{Disclosure, EXAMPLES, QUERIES};
+use tidewater_program::{Plan, unaggregated, with_sample_tables};
 
 fn summary(outputs: &str) -> String {
     plan_of(outputs).explain()
@@ -23,6 +23,7 @@ fn plan_of(outputs: &str) -> Plan {
 #[test]
 fn an_output_that_is_not_aggregated_is_flagged() {
     const PER_BANK: &str = "WARNING: it is not aggregated: it shows everyone";
+    const NAMED: &str = "WARNING: it is not aggregated: the program, its tables";
     const PICKED: &str = "WARNING: it may not be aggregated";
     for (output, told) in [
         ("output o[bank]: integer = x", PER_BANK),
@@ -30,18 +31,32 @@ fn an_output_that_is_not_aggregated_is_flagged() {
         ("output o: integer = sum(x * (index(bank) == 3))", "only the bank whose index is 3."),
         ("output o: integer = sum(x * (index(bank) == 3))", "gives away data of that one bank"),
         ("output o: integer = dot(w, x, bank)", "only the banks whose indexes are 1, 5."),
-        ("output o: integer = sum(x) - sum(x * (index(bank) != 3))", PICKED),
-        ("output o: integer = sum(select(index(bank) == 3, x, 0))", PICKED),
-        ("output o: integer = sum(max(x - 1000 * index(bank), 0))", PICKED),
+        ("output o: integer = sum(x) - sum(x * (index(bank) != 3))", NAMED),
+        ("output o: integer = sum(select(index(bank) == 3, x, 0))", NAMED),
+        ("output o: integer = sum(max(x - 1000 * index(bank), 0))", NAMED),
         ("output o: integer = sum(x * swap(sum(choice, bank)))", PICKED),
         ("output o: integer = sum(x * (sum(swap(x) > x, peer) == 0))", PICKED),
         ("output o: integer = x[bank = 2]", "only the bank whose index is 2."),
         ("output o: integer = max(x, bank)", PICKED),
-        ("output o[k]: integer = sum(x, half)", PICKED),
-        ("axis wide = 7  output o[wide]: integer = spread(x, wide)", PICKED),
+        ("output o[k]: integer = sum(x, half)", NAMED),
+        ("axis wide = 7  output o[wide]: integer = spread(x, wide)", NAMED),
         ("output o[bank]: integer = counted when x > 500", "its condition is not aggregated"),
         ("private output o[bank, peer]: integer = swap(x) + 0 * x", "data of single other banks"),
-        ("private output o[bank]: integer = sum(swap(x) * choice, peer)", PICKED),
+        (
+            "private output o[bank]: integer = sum(swap(x) * choice, peer)",
+            "chooses by its own input",
+        ),
+        ("output o[peer]: integer = sum(choice, bank)", PER_BANK),
+        ("output o: integer = sum(choice[peer = 2], bank)", NAMED),
+        ("output o[bank]: integer = w + 0 * x", PER_BANK),
+        ("output o: integer = x[bank = 2] * (sum(x != 0) >= t + 3)", NAMED),
+        ("output o: integer = sum(x * (w + 1)) - sum(x)", NAMED),
+        ("output o: integer = sum(max(x - divide(sum(x), 2, 0, floor), 0))", PICKED),
+        ("output o: integer = sum(max(swap(x), x))", PICKED),
+        (
+            "axis step = 30  output o: integer = sum(rank(x, bank) == 2 and x > 9 * index(step))",
+            "counts the steps",
+        ),
     ] {
         let summary = summary(output);
         assert!(summary.contains(told), "{output}\n{summary}");
@@ -70,9 +85,10 @@ fn totals_and_a_banks_own_data_are_not_flagged() {
     for (output, told) in [
         ("output o: integer = sum(x * x * counted)", "the input of every counted bank."),
         ("output o: integer = sum(x + index(bank))", "the input of every counted bank."),
-        ("output o[peer]: integer = sum(choice, bank)", "the input of every counted bank."),
+        ("output o: integer = sum(choice)", "the input of every counted bank."),
+        ("private output o[bank]: integer = x > w + choice[peer = 2]", "of its own bank."),
         ("output o: integer = sum(n * x > sum(x))", "the input of every counted bank."),
-        ("output o[bank]: integer = w + 0 * x", "no bank's input."),
+        ("output o[bank]: integer = w + counted", "no bank's input."),
         ("private output o[bank]: integer = x - sum(x)", "its own bank, and of every counted"),
     ] {
         let summary = summary(output);
@@ -94,19 +110,23 @@ fn one_count_or_flag_that_treats_all_banks_alike_is_not_flagged() {
     }
     for output in [
         "output o: integer = sum(hurt * x, bank)",
-        "output o: integer = sum(hurt and index(bank) < 2, bank)",
-        "output o: integer = sum(hurt and w > 0, bank)",
-        "output o: integer = sum(hurt, half)[k = 0]",
-        "output o: integer = cumsum(hurt, bank)[bank = 1]",
         "axis bin = 999  output o[bin]: integer = max(x, bank) > index(bin)",
         "axis bin = 999  output o: integer = sum(max(x, bank) > index(bin), bin)",
-        "private output o[bank]: integer = sum(swap(x > 500) * choice, peer)",
-        "private output o[bank]: integer = sum(swap(x) + 500 * choice > 1000, peer)",
     ] {
         assert!(
             summary(&format!("{hurt}  {output}")).contains("may not be aggregated"),
             "{output}"
         );
+    }
+    for output in [
+        "output o: integer = sum(hurt and index(bank) < 2, bank)",
+        "output o: integer = sum(hurt and w > 0, bank)",
+        "output o: integer = sum(hurt, half)[k = 0]",
+        "output o: integer = cumsum(hurt, bank)[bank = 1]",
+        "private output o[bank]: integer = sum(swap(x > 500) * choice, peer)",
+        "private output o[bank]: integer = sum(swap(x) + 500 * choice > 1000, peer)",
+    ] {
+        assert_eq!(plan_of(&format!("{hurt}  {output}")).unaggregated(), ["o"], "{output}");
     }
 }
 
@@ -131,6 +151,23 @@ fn counts_and_flags_that_could_spell_a_figure_out_are_flagged() {
 }
 
 #[test]
+fn only_three_shipped_programs_need_consent() {
+    let all = EXAMPLES.iter().chain(&QUERIES).filter(|it| !unaggregated(&job(it.1)).is_empty());
+    assert_eq!(Vec::from_iter(all.map(|it| it.0)), ["auction", "netting", "settle"]);
+}
+
+#[test]
+fn a_program_that_is_too_long_to_follow_needs_consent() {
+    let call = |at| format!("function f{}(v) = f{at}(v) + f{at}(v)\n", at + 1);
+    let calls = String::from_iter((0..40).map(call));
+    let source = format!(
+        "function f0(v) = v\n{calls} input x: integer in 0 .. 9
+         let y = x  repeat 0 {{ y = f40(y) }}  output o: integer = sum(y)"
+    );
+    assert_eq!(plan(job(&source), 4).unaggregated(), ["o"]);
+}
+
+#[test]
 fn gridlock_and_contagion_have_no_warning() {
     for (_, source) in EXAMPLES.iter().filter(|it| ["gridlock", "contagion"].contains(&it.0)) {
         assert_eq!(plan(job(source), 7).warnings(), [""; 0]);
@@ -149,6 +186,9 @@ fn a_figure_that_is_set_against_a_range_of_values_is_flagged() {
         "output o[bin]: integer = sum(x * index(bin) > 500, bank)",
         "output o[k, bin]: integer = sum(y == index(bin), bank)",
         "private output o[bank, bin]: integer = x + sum(x == index(bin), bank)",
+        "output o: integer = sum(sum(x > index(bin), bank) > 3, bin)",
+        "output o[peer]: integer = sum(x > 100 * index(peer), bank)",
+        "private output o[bank, k]: integer = sum(swap(x) >= y, peer)",
     ] {
         assert!(summary(output).contains(BINNED), "{output}");
     }
@@ -157,7 +197,6 @@ fn a_figure_that_is_set_against_a_range_of_values_is_flagged() {
         "output o[bin]: integer = sum(x) == index(bin)",
         "output o[k]: integer = sum(y > index(k), bank)",
         "output o[k]: integer = sum(y > x, bank)",
-        "output o: integer = sum(sum(x > index(bin), bank) > 3, bin)",
         "private output o[bank, bin]: integer = x == index(bin)",
     ] {
         assert!(!summary(output).contains("WARNING"), "{output}");
