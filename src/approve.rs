@@ -33,9 +33,15 @@ pub struct TermsArgs {
 }
 
 impl TermsArgs {
-    /// The job's files.
+    /// The job's files, or else the job of the session's own series.
     pub fn program(&self) -> Result<Program> {
-        Ok(self.job.program(&self.format)?.expect("the argument group requires one"))
+        match self.job.program(&self.format)? {
+            Some(program) => Ok(program),
+            None if self.job.has_terms() || self.currency().is_some() => {
+                Err(Kind::Invalid.because("those options need --catalogue"))
+            }
+            None => Ok(Program::Order(String::new())),
+        }
     }
 
     /// The currency that the command names.
@@ -90,8 +96,11 @@ const OWN_TERMS: [&str; 13] = [
 
 /// The arguments of `approve`.
 #[derive(Args)]
+#[command(mut_group("job", |group| group.required(false)))]
+#[command(mut_arg("tables", |tables| tables.requires("job")))]
 pub struct Approve {
-    /// The session's name, which a consortium can use only once
+    /// The session's name, which a consortium can use only once. With no job, a series' night or its rerun takes
+    /// that of the series
     session: String,
     /// When inputs close, such as 2030-01-31T22:00Z [default: when a quorum runs `cutoff`]
     #[arg(long, value_name = "TIME", value_parser = moment)]
@@ -122,7 +131,7 @@ impl Approve {
         let cold = self.terms.cold;
         let request = SessionRequest { name, program, cutoff_unix_s: self.cutoff, cold };
         let show = |preview: &Preview| {
-            warn(preview);
+            warn(&preview.warnings);
             describe(preview) + &differences
         };
         let (mut text, mut seen) = (String::new(), None);
@@ -168,8 +177,8 @@ impl Approve {
 }
 
 /// Points out likely slips.
-pub fn warn(preview: &Preview) {
-    preview.warnings.iter().for_each(|warning| eprintln!("warning: {}", printable(warning)));
+pub fn warn(warnings: &[String]) {
+    warnings.iter().for_each(|warning| eprintln!("warning: {}", printable(warning)));
 }
 
 /// A session's terms, for people.

@@ -1,7 +1,7 @@
 //! Reviewing a publisher's tables.
 
 use crate::{
-    approve::confirm,
+    approve::{confirm, warn},
     context::{Context, Patience, listed},
     result_folder::replace_terms,
     terms::list_differences,
@@ -59,6 +59,7 @@ impl Review {
         }
         text += "\nEvery group will then show its totals. A cell that one bank holds, beside matched trades, \
                  gives that bank's figure away.";
+        warn(&read.warnings);
         if self.preview {
             return context.print(&read, text);
         }

@@ -182,7 +182,6 @@ impl SetOrder {
         let read =
             |path: &String| parse_json(&Source::open(Path::new(path))?, "a publisher's file");
         let publisher = self.publisher.as_ref().filter(is_file).map(read).transpose()?;
-        // A currency alone names no job, so the series keeps its own.
         let names_terms = terms.job.has_terms();
         let has_publisher = self.publisher.is_some() || self.follow.is_some();
         if names_terms && !has_publisher && !terms.job.is_given() {
@@ -190,7 +189,9 @@ impl SetOrder {
         }
         let follow = self.follow.or(self.publisher.filter(|_| publisher.is_none()));
         let own = terms.job.program_for_series(&terms.format)?;
-        let is_own = names_terms || terms.job.is_given();
+        // A currency alone names no job. Beside a publisher it may, which the node decides.
+        let is_own =
+            names_terms || terms.job.is_given() || has_publisher && terms.currency().is_some();
         let mut request = ScheduleRequest {
             program: if is_own { own.clone() } else { Program::Order(prefix.clone()) },
             timetable: Timetable {
@@ -222,10 +223,8 @@ impl SetOrder {
         let look = |request: &ScheduleRequest| {
             context.decide(&self.numbered.patience, |node| node.preview_schedule(request))
         };
-        let preview = match look(&request) {
-            Err(error)
-                if error.downcast_ref().and_then(ClientError::code) == Some(Code::NotFound) =>
-            {
+        let mut preview = match look(&request) {
+            Err(error) if code(&error) == Some(Code::NotFound) => {
                 if !has_publisher {
                     return Err(Kind::Invalid
                         .because("a new series needs --catalogue, --program or --publisher"));
@@ -235,23 +234,35 @@ impl SetOrder {
             }
             preview => preview?,
         };
-        if terms.currency().is_some_and(|code| split_currency(&preview.source).0 != Some(code)) {
-            return Err(Kind::Invalid.because(
-                "the series has other terms; give --currency beside --catalogue or --disclose",
-            ));
-        }
-        warn(&preview);
-        terms.confirm(
-            context,
-            &preview,
-            &format!("{}\n\n{}", when(&request.timetable), preview.explanation),
-        )?;
-        let set = self.numbered.decide(context, |node| {
-            let node = node.clone().allowing_unaggregated(terms.allow_unaggregated);
-            node.replace_schedule(&request, replaces)
-        })?;
+        let set = loop {
+            let has = split_currency(&preview.source).0;
+            if terms.currency().is_some_and(|code| has != Some(code)) {
+                return Err(Kind::Invalid.because(
+                    "the series has other terms; give --currency beside --catalogue or --disclose",
+                ));
+            }
+            warn(&preview.warnings);
+            let text = format!("{}\n\n{}", when(&request.timetable), preview.explanation);
+            terms.confirm(context, &preview, &text)?;
+            let set = self.numbered.decide(context, |node| {
+                let node = node.clone().allowing_unaggregated(terms.allow_unaggregated);
+                node.replace_schedule(&request, replaces, preview.order)
+            });
+            match set {
+                Err(error) if code(&error) == Some(Code::Conflict) => {
+                    preview =
+                        look(&request).ok().filter(|it| it.order != preview.order).ok_or(error)?;
+                    eprintln!("What this command comes to has changed, so here it is again.");
+                }
+                set => break set?,
+            }
+        };
         context.print(&set, format!("\nThe standing order is set. {}", takes_effect(&set)))
     }
+}
+
+fn code(error: &anyhow::Error) -> Option<Code> {
+    error.downcast_ref().and_then(ClientError::code)
 }
 
 fn takes_effect(order: &api::Schedule) -> String {

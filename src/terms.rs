@@ -50,7 +50,7 @@ impl ShowTerms {
         if let Some(folder) = &self.out {
             replace_terms(folder, &std::mem::take(&mut terms.files))?;
         }
-        warn(&terms.preview);
+        warn(&terms.preview.warnings);
         context.print(&terms, describe(&terms.preview) + &describe_differences(&terms))
     }
 }

@@ -66,7 +66,8 @@ def test_an_open_night_keeps_its_terms_though_tomorrows_are_ordered(
         consortium.write("catalogue.csv", consortium.catalogue.read_text() + "zen/eq,zen,5.00\n")
     else:
         cutoff += 60 if utc("nightly-%F", cutoff + 60) == tonight else -60
-    again = [*order("nightly", cutoff, 120), *consortium.clearing, "--until-agreed"]
+    again = [*order("nightly", cutoff, 120), *consortium.clearing]
+    again += ["--until-agreed"] if change == "catalogue" else []
     for node in nodes[: 3 if change == "catalogue" else 2]:
         node.ok(*again, "--revision", 2)
     rotate_without_an_approver(consortium, nodes)

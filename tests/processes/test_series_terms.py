@@ -149,10 +149,10 @@ def test_a_night_that_was_open_takes_the_tables_for_its_new_members(series: Seri
         return series.program("param weight[bank]: integer", "bank,weight\n" + rows, "weight * ")
 
     series.become_due()
-    series.follow(*weights())
+    series.follow(*weights(), "--allow-unaggregated")
     series.until(is_open)
     series.nodes = series.consortium.replace(series.nodes[3], "elm", series.nodes)
-    series.order(nodes=series.nodes[3:])
+    series.order("--allow-unaggregated", nodes=series.nodes[3:])
     assert series.publish(*weights()).returncode == 4
     series.review()
     assert "weight" in series.opened_on("program.tw")

@@ -181,7 +181,8 @@ def test_the_order_that_stands_is_checked_and_not_the_job_of_its_last_night(
         source = "param weight[bank]: integer\ninput x: integer in 0 .. 1000\n"
         program = consortium.write("fees.tw", f"{source}output total: integer = sum(weight * x)\n")
         rows = "".join(f"{node.folder.name},2\n" for node in members)
-        return ["--program", program, "--table", consortium.write("w.csv", f"bank,weight\n{rows}")]
+        table = consortium.write("w.csv", f"bank,weight\n{rows}")
+        return ["--program", program, "--table", table, "--allow-unaggregated"]
 
     *stayers, _ = nodes = consortium.found(SEVEN[:5])
     job, fees = terms(nodes), order("fees", time.time() + 16 * 3600, layout=None)

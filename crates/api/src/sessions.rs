@@ -81,7 +81,7 @@ pub enum Program {
     /// That of the session of this name, which an upgrade interrupted. The bank submits its book anew.
     Interrupted(String),
     /// That of this prefix's standing order, or else of a quorum's. An order that is set with it keeps
-    /// those standing terms, and reviews nothing.
+    /// those standing terms, and reviews nothing. For a session, an empty prefix stands for that in its name.
     Order(String),
 }
 
@@ -138,6 +138,10 @@ pub struct Preview {
     /// The outputs that show a single bank's data to another party. An approval then needs `allow_unaggregated`.
     #[serde(default)]
     pub unaggregated: Vec<String>,
+    /// In the preview of a standing order, the digest of what the request comes to. Give it as `order` to set just that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub order: Option<Digest>,
 }
 
 impl Preview {

@@ -214,9 +214,16 @@ impl Client {
         self.send_json(self.decision(Method::PUT, "/v1/schedule"), request)
     }
 
-    /// The same, unless this revision of the order or a later one has been cleared.
-    pub fn replace_schedule(&self, request: &ScheduleRequest, first: u64) -> Result<Schedule> {
-        let path = format!("/v1/schedule?replaces={first}");
+    /// The same, unless this revision of the order or a later one has been cleared, or the request no longer comes to
+    /// the order that a preview has `shown`.
+    pub fn replace_schedule(
+        &self,
+        request: &ScheduleRequest,
+        first: u64,
+        shown: Option<Digest>,
+    ) -> Result<Schedule> {
+        let shown = shown.map(|digest| format!("&order={digest}")).unwrap_or_default();
+        let path = format!("/v1/schedule?replaces={first}{shown}");
         self.send_json(self.decision(Method::PUT, &path), request)
     }
 

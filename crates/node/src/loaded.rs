@@ -79,6 +79,7 @@ pub(crate) type Compared = (Digest, Digest, Digest, Option<Digest>);
 pub(crate) struct Comparison {
     pub of: Compared,
     pub needs: Footprint,
+    pub warnings: Vec<String>,
     pub differences: Vec<Difference>,
 }
 

@@ -122,6 +122,14 @@ pub(crate) fn needs(proposal: &Proposal, banks: &[String]) -> Result<Footprint, 
     Ok(admit(proposal, banks)?.footprint().when(proposal.cold))
 }
 
+/// The same, with what its summary warns of.
+pub(crate) fn needs_and_warnings(
+    proposal: &Proposal,
+    banks: &[String],
+) -> Result<(Footprint, Vec<String>), Problem> {
+    admit(proposal, banks).map(|plan| (plan.footprint().when(proposal.cold), plan.warnings()))
+}
+
 /// Refuses a job that a node with these means would not approve.
 pub(crate) fn check_resources(needs: &Footprint, resources: &Resources) -> Result<(), Problem> {
     match resources.shortfall(needs) {
@@ -152,6 +160,7 @@ pub(crate) fn outline(proposal: &Proposal) -> Preview {
         cost: Cost::default(),
         warnings: Vec::new(),
         unaggregated: Vec::new(),
+        order: None,
     }
 }
 
@@ -227,8 +236,10 @@ pub(crate) async fn approve_by_order(
     proposal: Proposal,
     standing: Option<Decision>,
 ) -> Result<(), Problem> {
+    let (session, view, own) = (proposal.name.clone(), hub.view(), proposal.clone());
+    blocking(move || crate::schedule::check_night(&view, &own.name, (own.digest(), &own.job)))
+        .await?;
     prepare(hub, &proposal)?;
-    let session = proposal.name.clone();
     hub.view().service()?.command(Command::ApproveByOrder(proposal, standing)).await?;
     tracing::info!(session, "approved");
     Ok(())

@@ -361,6 +361,7 @@ pub(crate) async fn read(
             needed: service.identity.committee().t() + 1,
             compared_with: old.map(|it| it.revision.get()),
             differences,
+            warnings: comparison.warnings,
             files: files
                 .into_iter()
                 .map(|(name, it)| (name, String::from_utf8_lossy(&it).into()))
@@ -380,16 +381,14 @@ fn compare(hub: &Hub, of: Compared, banks: &[String]) -> Result<(Comparison, Arc
     let job = Arc::new(terms.build(&published, &published).map_err(Problem::invalid)?);
     drop(published);
     let (name, cold) = (terms.prefix.clone(), terms.cold);
-    let needs = proposals::needs(
-        &Proposal { name, job: job.clone(), cutoff: Cutoff::Manual, cold },
-        banks,
-    )?;
+    let night = Proposal { name, job: job.clone(), cutoff: Cutoff::Manual, cold };
+    let (needs, warnings) = proposals::needs_and_warnings(&night, banks)?;
     let before = match old {
         Some(old) if old == new => job.clone(),
         Some(old) => build(hub, &terms, [old; 2])?,
         None => Job { source: job.source.clone(), ..Job::clone(&terms.job) }.into(),
     };
-    Ok((Comparison { of, needs, differences: changes(&before, &job, banks) }, job))
+    Ok((Comparison { of, needs, warnings, differences: changes(&before, &job, banks) }, job))
 }
 
 fn changes(old: &Job, new: &Job, banks: &[String]) -> Vec<Difference> {

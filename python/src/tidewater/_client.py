@@ -26,7 +26,7 @@ from ._errors import (
 )
 from ._files import BookReading, Data, File, layout_text, load, load_book
 from ._http import RETRY_S, Line, error_of, persist, safe_address, trusting
-from ._jobs import Job, describe_job
+from ._jobs import Job, describe_job, describe_night, describe_tables
 from ._night import DailyJob
 from ._released import verdict_of_release_6
 from ._saving import Part, StrPath, replace_result, replace_terms, save
@@ -87,7 +87,7 @@ class Client(Control):
         **job: Unpack[Job],
     ) -> Json:
         """What a session would reveal and cost. Nothing is approved."""
-        request = _request(session, describe_job(catalogue, job), cutoff, cold)
+        request = _request(session, describe_night(catalogue, job), cutoff, cold)
         return dict(self._line.ask("POST", "/v1/preview", request))
 
     def approve(
@@ -105,19 +105,19 @@ class Client(Control):
         """Approves a session, and returns what it reveals and costs, in words.
 
         Its job is a `catalogue`, a `program` with `tables`, or the digest of another member's
-        `proposal`. Without a `cutoff`, inputs close when a quorum has called `cut_off`. A likely
-        slip in the job gives a `CatalogueWarning` first, so a filter can stop the approval. Only
-        a higher `revision` replaces an approval, or takes a `cancel` back. A job with an output
-        that is not aggregated is refused without `allow_unaggregated`.
+        `proposal`. With none, a series' night takes the job of its series. Without a `cutoff`,
+        inputs close when a quorum has called `cut_off`. A likely slip in the job gives a
+        `CatalogueWarning` first, so a filter can stop the approval. Only a higher `revision`
+        replaces an approval, or takes a `cancel` back. A job with an output that is not
+        aggregated is refused without `allow_unaggregated`.
         """
         path = f"/v1/sessions?{_consent(allow_unaggregated)}"
-        request = _request(session, describe_job(catalogue, job), cutoff, cold)
+        request = _request(session, describe_night(catalogue, job), cutoff, cold)
         decide = partial(self._line.decide, revision=revision, timeout=timeout)
         answer = decide("POST", f"{path}&unless_warned=true", request)
-        for warning in answer["warnings"]:
-            warnings.warn(warning, CatalogueWarning, stacklevel=2)
         if answer["warnings"]:
-            answer = decide("POST", path, request)
+            _warn(answer)
+            answer = decide("POST", f"{path}&proposal={answer['proposal']}", request)
         return str(answer["explanation"])
 
     def terms(
@@ -194,7 +194,10 @@ class Client(Control):
             "max_holidays": max_holidays,
             "until_agreed": until_agreed,
         }
-        has_job = catalogue is not None or bool(job.keys() - {"currency"})
+        # A currency alone names no job. Beside a publisher it may, which the node decides.
+        has_job = catalogue is not None or bool(
+            job if card or follow else job.keys() - {"currency"}
+        )
         own = describe_job(catalogue, job, published=bool(card or follow) or not has_job)
         if "disclose" not in job:
             own.get("clearing", {}).pop("disclose", None)
@@ -214,12 +217,18 @@ class Client(Control):
             request["program"] = own
             preview = look()
         currency = job.get("currency")
-        if currency and not preview["source"].startswith(f"currency {currency}\n"):
-            raise InvalidError("the series has other terms; give a catalogue or `disclose` too")
-        for warning in preview["warnings"]:
-            warnings.warn(warning, CatalogueWarning, stacklevel=2)
-        order = self._line.decide("PUT", path, request, revision=revision, timeout=timeout)
-        return dict(order)
+        decide = partial(self._line.decide, "PUT", revision=revision, timeout=timeout)
+        while True:
+            if currency and not preview["source"].startswith(f"currency {currency}\n"):
+                raise InvalidError("the series has other terms; give a catalogue or `disclose` too")
+            _warn(preview)
+            shown = preview.get("order")
+            try:
+                return dict(decide(f"{path}&order={shown}", request))
+            except RefusedError as error:
+                # If the request now comes to another order, that one is judged afresh.
+                if error.code != "conflict" or (preview := look()).get("order") == shown:
+                    raise
 
     def change_holidays(
         self,
@@ -295,6 +304,7 @@ class Client(Control):
     def review(self, prefix: str, revision: int, *, timeout: float | None = None) -> None:
         """Reviews a `publication`. Once t+1 banks have, all its groups show their totals."""
         began, read = time.monotonic(), self.publication(prefix, revision, timeout=timeout)
+        _warn(read)
         meant = urlencode({"digest": read["publication"]["digest"], "terms": read["terms"]})
         path = f"{_series(prefix)}/publications/{revision:d}/review?{meant}"
         left = timeout and max(began + timeout - time.monotonic(), 0)
@@ -312,7 +322,7 @@ class Client(Control):
     ) -> Json:
         """Publishes a job's tables as a series' member, and waits until they are in force."""
         path = f"{_series(prefix)}/publications"
-        request = {"program": describe_job(catalogue, job), "holidays": _days(holidays)}
+        request = {"program": describe_tables(catalogue, job), "holidays": _days(holidays)}
         return dict(self._line.decide("POST", path, request, revision=revision, timeout=timeout))
 
     def new_layout(
@@ -772,7 +782,15 @@ def _query(**given: object) -> str:
 
 
 def _consent(allow_unaggregated: bool) -> str:
+    if not isinstance(allow_unaggregated, bool):
+        raise TypeError("allow_unaggregated is True or False")
     return f"allow_unaggregated={json.dumps(allow_unaggregated)}"
+
+
+def _warn(shown: Json) -> None:
+    """Gives a client's caller the warnings of a preview or a review."""
+    for warning in shown.get("warnings", ()):
+        warnings.warn(warning, CatalogueWarning, stacklevel=3)
 
 
 def _unix_s(cutoff: datetime) -> int:

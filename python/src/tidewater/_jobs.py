@@ -59,6 +59,19 @@ def _nights(job: Job) -> list[str] | dict[str, Any]:
     return [names] if isinstance(names, str) else list(names)
 
 
+def describe_night(catalogue: Data | None, job: Job) -> dict[str, Any]:
+    """The API's form of a session's job. With none, that is the job of the session's series."""
+    return describe_job(catalogue, job) if catalogue is not None or job else {"order": ""}
+
+
+def describe_tables(catalogue: Data | None, job: Job) -> dict[str, Any]:
+    """The same for a publication, which has tables and none of a series' other terms."""
+    of_tables = {"currency", "register", "program", "tables", *Reading.__annotations__}
+    if terms := job.keys() - of_tables:
+        raise TypeError(f"a publication takes no keyword argument {min(terms)!r}")
+    return describe_job(catalogue, job)
+
+
 def describe_job(catalogue: Data | None, job: Job, *, published: bool = False) -> dict[str, Any]:
     """The API's form of a job. One whose tables are `published` needs no catalogue."""
     kinds = [kind for kind in ("program", "proposal", "interrupted") if kind in job]
@@ -111,6 +124,8 @@ def describe_job(catalogue: Data | None, job: Job, *, published: bool = False) -
         raise TypeError("keep goes with a catalogue; a program says `keep for`")
     if "program" in job:
         source, tables = load(job.pop("program"), {}).as_json(), job.pop("tables", ())
+        if stray := job.keys() - Reading.__annotations__.keys():
+            raise TypeError(f"a program takes no keyword argument {min(stray)!r}")
         custom = {"source": source, "tables": [load(t, job).as_json() for t in tables]}
         return {"custom": custom | others}
     if len(job) > 1:

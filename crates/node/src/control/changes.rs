@@ -83,7 +83,7 @@ pub(crate) async fn approval(
     .await
 }
 
-/// A standing order, or a change of its holidays.
+/// A resolved standing order, or a change of its holidays.
 pub(crate) async fn order(
     hub: &Arc<Hub>,
     order: &Standing,
@@ -94,7 +94,7 @@ pub(crate) async fn order(
         JobSource::Holidays(before) => Some(before.clone()),
         JobSource::Request | JobSource::Kept => None,
     };
-    let (own, order) = (hub.clone(), order.clone().hashed());
+    let (own, order) = (hub.clone(), order.clone());
     agree(hub, move || {
         let (view, prefix) = (own.view(), &order.timetable.prefix);
         if let Some(before) = holidays_before {
@@ -109,18 +109,27 @@ pub(crate) async fn order(
             return Ok(Change { is_repeatable: false, ..change });
         }
         let timetable = serde_json::to_string(&order.timetable).expect("it has text keys");
-        let layout = match order.layout {
-            Some(_) => "given with this request",
-            None => "as it is",
-        };
+        let layout = order.layouts().next();
+        let had = view.newest_order(prefix).and_then(|present| present.layouts().next());
+        let layout_is = if layout == had { "as it is" } else { "given with this request" };
+        let mut head = format!("Timetable {timetable}\nLayout    {layout_is}\n");
+        if let Some(terms) = order.previous {
+            head += &format!("Until a quorum has its terms, it keeps to the terms {terms}.\n");
+        }
+        if order.gives_tables {
+            head += "Its tables count as this bank's review, or as its publication.\n";
+        }
+        if order.consent().own {
+            head += "It allows outputs that are not aggregated.\n";
+        }
         let details = format!(
-            "Timetable {timetable}\nLayout    {layout}\n\nIts next night:\n{}{}",
+            "{head}\nIts next night:\n{}{}",
             describe(&preview(&own, &order, &view)?),
             against_order(&own, prefix, &reviewed_job(&own, &order, &view))?
         );
         let summary = format!("set the order {prefix}, as revision {revision}");
-        let terms = (&order.timetable, &order.job, order.cold, &order.layout);
-        Ok(Change { layout: order.layout.clone(), ..Change::new(summary, details, &terms) })
+        let terms = (&order.timetable, order.as_judged());
+        Ok(Change { layout: layout.map(Into::into), ..Change::new(summary, details, &terms) })
     })
     .await
 }

@@ -3,16 +3,16 @@
 //! On sparse books that flag shows who borrows, and no amount suits every market. So new terms that can have
 //! such books must give a floor, or say that they have none. Terms that are in force stay as they are.
 
-use super::sources::{kept_terms, standing_terms};
+use super::sources::standing_terms;
 use crate::{
-    api::{Problem, Program, TextFile},
+    api::{Problem, Program},
     hub::{Hub, NodeView},
     standing::Standing,
 };
 use std::sync::Arc;
 use tidewater_program::{
     Job,
-    library::{ClearingText, Disclosure, FilerReport, Floor, split_currency},
+    library::{ClearingText, Disclosure, Floor},
 };
 
 /// A longer catalogue is likely to list groups that few banks hold, or none.
@@ -45,38 +45,16 @@ pub(super) fn is_in_force(view: &NodeView, order: &Standing) -> bool {
         || series.is_some_and(|it| it.terms == order.terms().id())
 }
 
-/// The floor of a request that names nothing else of the job, if the series has a job to keep. Adding a
-/// publisher takes a floor, and must not cost the series its other terms or its tables.
-pub(super) fn alone(hub: &Hub, prefix: &str, program: &Program) -> Option<Floor> {
-    let Program::Clearing {
-        catalogue,
-        disclose: None,
-        concentrated_above: Some(floor),
-        register: None,
-        currency,
-        window_mib: None,
-        allow_lookalikes: false,
-        readers: None,
-        filer_report: FilerReport::None,
-        keep: None,
-    } = program
-    else {
-        return None;
-    };
-    let (_, job) = kept_terms(hub, prefix).ok().filter(|_| *catalogue == TextFile::default())?;
-    let has_currency = currency.is_none() || currency.as_deref() == split_currency(&job.source).0;
-    let has_floor = ClearingText::of(&job).is_some_and(|it| it.level != Disclosure::Cells);
-    (has_currency && has_floor).then_some(*floor)
-}
-
 /// The job that a fixed series has, if this is the same but for the length of its text. Earlier releases had
 /// only the short one, and a bank that gives its catalogue again must name the same terms as the others.
 pub(crate) fn as_in_force(hub: &Hub, prefix: &str, job: &Arc<Job>) -> Option<Arc<Job>> {
     let text = ClearingText::of(job)?;
     let view = hub.view();
-    let agreed = view.series(prefix).and_then(|it| standing_terms(hub, it.terms.digest).ok());
-    let own = view.given_orders().remove(prefix).map(|order| order.job.clone());
-    agreed.map(|terms| terms.job).into_iter().chain(own).find(|old| {
+    // Only the terms in force count. A bank's own order would give it another text than the same command gives others.
+    let terms = view.series(prefix)?.terms;
+    let own = view.given_orders().remove(prefix).filter(|order| order.named.terms == terms);
+    let agreed = || standing_terms(hub, terms.digest).ok().map(|terms| terms.job);
+    own.map(|order| order.job.clone()).or_else(agreed).filter(|old| {
         let is_long = ClearingText::of(old).is_some_and(|it| it.is_long);
         (&old.axes, &old.maps, &old.params) == (&job.axes, &job.maps, &job.params)
             && old.source == ClearingText { is_long, ..text }.source_for(job)

@@ -3,23 +3,29 @@
 //! The engine [approves their sessions](tidewater_protocol::orders), with the help of `host`.
 
 mod clocks;
+mod consent;
 mod copies;
 mod endings;
 pub(crate) mod floor;
 mod host;
+mod inherited;
 mod keeping;
 mod lookalikes;
 mod orders;
 mod request;
+mod resolved;
 mod sources;
 mod status;
 mod summary;
 
 pub(crate) use clocks::agreed_unix_ms;
+pub(crate) use consent::{check_book, check_night};
 pub(crate) use host::{OrderFeed, audit};
+pub(crate) use inherited::as_night;
 pub(crate) use lookalikes::check_groups;
 pub(crate) use orders::{save, set};
-pub(crate) use request::{JobSource, counts_its_tables, read_order};
+pub(crate) use request::{JobSource, read_order};
+pub(crate) use resolved::changed;
 pub(crate) use sources::{build, job_of, standing_terms, tables};
 pub(crate) use summary::{check_consent, explain, likely_job, preview, reviewed_job};
 

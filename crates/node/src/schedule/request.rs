@@ -1,6 +1,6 @@
 //! From a client's request to a standing order.
 
-use super::{floor, keeping, sources::kept_terms};
+use super::{floor, inherited, keeping, resolved::Asked, sources::kept_terms};
 use crate::{
     api::{Code, Problem, Program, ScheduleRequest, TextFile, Timetable},
     hub::{Hub, NodeView, unix_ms},
@@ -12,7 +12,7 @@ use tidewater_base::{Digest, Precedence, Revision, fresh_entropy};
 use tidewater_program::{
     Job,
     kept::{Last, Read, unbound},
-    library::{ClearingText, Disclosure, Floor, level, split_currency, with_floor},
+    library::{Disclosure, Floor, level, split_currency, with_floor},
 };
 use tidewater_protocol::{
     MAX_LASTING_NAMES, Refusal,
@@ -36,7 +36,16 @@ impl JobSource {
         matches!(self, Self::Holidays(_))
     }
 
-    /// The order as it is to stand, in place of any other of its prefix, and the decision on it.
+    /// The bank's present order, if it says all that this one does.
+    pub fn repeated<'a>(&self, order: &Standing, view: &'a NodeView) -> Option<&'a Arc<Standing>> {
+        // A request that keeps the job may have had to give it the first time.
+        let is_kept = |it: &Standing| matches!(self, Self::Kept) && it.says_the_same(order);
+        let present = view.newest_order(&order.timetable.prefix);
+        let same = present.filter(|it| it.request == order.request || is_kept(it));
+        same.filter(|it| !self.changes_only_holidays() && it.consent().own >= order.consent().own)
+    }
+
+    /// A resolved order as it is to stand, in place of any other of its prefix, and the decision on it.
     pub fn apply(
         &self,
         order: &Standing,
@@ -73,9 +82,7 @@ impl JobSource {
             let command = Command::Amend(new.subject(), standing, new.value());
             return Ok((new.into(), command));
         }
-        // A request that keeps the job may have had to give it the first time.
-        let is_kept = |it: &Standing| matches!(self, Self::Kept) && it.says_the_same(order);
-        let same = current.filter(|it| it.request == order.request || is_kept(it));
+        let same = self.repeated(order, view);
         match (revision.against(standing.map(|it| it.revision), same.is_some()), standing, same) {
             (Precedence::Taken(_), Some(standing), _) => {
                 let mut refusal =
@@ -100,7 +107,7 @@ impl JobSource {
         let current = current.map(Arc::as_ref);
         let new =
             order.clone().set_at(now_ms, current).noting_former_layouts(revision, view, now_ms);
-        let mut new = match (self, objection) {
+        let new = match (self, objection) {
             (Self::Request, _) => new,
             _ if current.is_some_and(|it| {
                 it.job != order.job && it.last_night.as_ref() != Some(&order.job)
@@ -111,11 +118,6 @@ impl JobSource {
             (_, Some(objection)) if new.terms().publishing.is_none() => return conflict(objection),
             _ => new,
         };
-        let followed = current.and_then(|it| view.followed(it)).map(|series| series.terms.digest);
-        new.previous = followed
-            .or(current.map(|it| it.named.terms.digest))
-            .filter(|_| new.timetable.until_agreed);
-        new.gives_tables = counts_its_tables(&new, view);
         let bank = view.service()?.bank();
         if new.gives_tables
             && new.timetable.follow.as_deref() == Some(bank)
@@ -149,7 +151,7 @@ fn check_names_left<'a>(all: impl Iterator<Item = (&'a Subject, Decision)>) -> R
 
 /// Whether a new order's tables are the bank's review, or its publication. A bank that gives its old file
 /// again, to change something other than the program, says nothing of the day's.
-pub(crate) fn counts_its_tables(new: &Standing, view: &NodeView) -> bool {
+pub(super) fn counts_its_tables(new: &Standing, view: &NodeView) -> bool {
     let prefix = &new.timetable.prefix;
     let is_old = |old: &Arc<Standing>| {
         old.request != new.request
@@ -179,48 +181,21 @@ fn has_waiting_copy(order: &Standing, view: &NodeView) -> bool {
         })
 }
 
-/// Keeps a request that names no level or no floor from revealing more than the order does, or from
-/// replacing its program.
-fn keep_disclosure(hub: &Hub, prefix: &str, program: &mut Program) -> Result<(), Problem> {
-    let Program::Clearing { disclose, concentrated_above, catalogue, .. } = program else {
-        return Ok(());
-    };
-    let takes_floor = concentrated_above.is_none() && *disclose != Some(Disclosure::Cells);
-    if disclose.is_some() && !takes_floor {
-        return Ok(());
-    }
-    let kept = match kept_terms(hub, prefix) {
-        Err(problem) if matches!(problem.code, Code::NotFound | Code::Conflict) => return Ok(()),
-        kept => ClearingText::of(&kept?.0.job),
-    };
-    if takes_floor {
-        *concentrated_above = kept.map(|text| text.floor).filter(|floor| *floor != Floor::None);
-    }
-    if disclose.is_some() {
-        return Ok(());
-    }
-    if kept.is_none() && *catalogue == TextFile::default() {
-        return Err(Problem::invalid(
-            "the series has a program of its own; give --program, or --disclose for the clearing job",
-        ));
-    }
-    *disclose = kept.map(|text| text.level).filter(|level| *level == Disclosure::Alerts);
-    Ok(())
-}
-
+/// Settles a request's job and its publisher's rights.
 pub(crate) fn read_order(
     hub: &Hub,
     request: ScheduleRequest,
-) -> Result<(Standing, JobSource), Problem> {
+    has_consent: bool,
+) -> Result<Asked, Problem> {
     let ScheduleRequest { mut timetable, mut program, mut cold, holidays_before, layout } = request;
     queries::name_series(&mut program, &timetable.prefix);
     let has_publisher = timetable.follow.is_some() || timetable.publisher.is_some();
     let is_unstated = floor::is_unstated(&program);
-    let new_floor = floor::alone(hub, &timetable.prefix, &program).filter(|_| has_publisher);
-    if new_floor.is_some() {
-        program = Program::Order(timetable.prefix.clone());
+    let mut new_floor = None;
+    if has_publisher && let Some(floor) = inherited::keeps_job(hub, &timetable.prefix, &program)? {
+        (program, new_floor) = (Program::Order(timetable.prefix.clone()), floor);
     }
-    keep_disclosure(hub, &timetable.prefix, &mut program)?;
+    inherited::keep_disclosure(hub, &timetable.prefix, &mut program)?;
     let view = hub.view();
     let service = view.service()?;
     let banks = service.banks();
@@ -233,6 +208,12 @@ pub(crate) fn read_order(
         timetable.follow.as_ref().filter(|it| !is_amended && !banks.contains(it))
     {
         return Err(Problem::invalid(format_args!("the publisher {stranger:?} is no member")));
+    }
+    if is_own_job && has_publisher {
+        inherited::check_rights(&view, &timetable)?;
+    }
+    if holidays_before.is_none() {
+        inherited::check_times(&view, &timetable)?;
     }
     let blame = proposals::blame(&program);
     let mut moves_floor = false;
@@ -249,8 +230,11 @@ pub(crate) fn read_order(
                     "the series shows each cell's net; give `--disclose cells`",
                 ));
             }
-            if let Some(kept) = terms.publishing.as_ref().filter(|_| !has_publisher) {
-                timetable = publishing::naming(timetable, kept);
+            if let Some(kept) = &terms.publishing {
+                timetable = match has_publisher {
+                    true => publishing::with_rights(timetable, kept, &job),
+                    false => publishing::naming(timetable, kept),
+                };
             }
             // A series with a publisher starts from the tables that the banks have.
             let was_fixed = has_publisher && terms.publishing.is_none();
@@ -322,7 +306,9 @@ pub(crate) fn read_order(
         (true, Some(_)) => return Err(Problem::invalid("`holidays_before` keeps the order's job")),
         (false, before) => before.map_or(JobSource::Kept, JobSource::Holidays),
     };
-    Ok((order, source))
+    let names_terms = has_publisher && !is_own_job && !source.changes_only_holidays();
+    let warning = names_terms.then(|| inherited::unnamed(&order.job)).flatten();
+    Ok(Asked { order, source, has_consent, warning })
 }
 
 /// The program alone, if the request gives it no tables.

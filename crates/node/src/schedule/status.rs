@@ -20,7 +20,7 @@ const PENDING: &str = "a change of this order waits for the ledger";
 const NO_TABLES: &str = "it waits for a publication, and for `schedule review` at more banks than can be faulty. As many can \
      give their own tables to `schedule set` instead";
 const LATE: &str = "opens late once more banks than can be faulty have submitted a book for it. Or each bank gives \
-     `tidewater approve` its name, its terms and the same new `--cutoff`, or skips it with `tidewater cancel`";
+     `tidewater approve` its name and the same new `--cutoff`, or skips it with `tidewater cancel`";
 
 impl Standing {
     /// [`Standing::next`], but for sessions that have their results, or that this bank or a quorum has cancelled.
@@ -103,6 +103,9 @@ impl Standing {
     fn trouble(&self, view: &NodeView) -> Option<Remark> {
         let service = view.service.as_ref().filter(|_| view.is_in_force(self))?;
         let (prefix, bank, own) = (&self.timetable.prefix, service.bank(), self.named.terms);
+        if let Some(cause) = self.withholds_consent(&self.job) {
+            return Some(Remark::error(cause));
+        }
         if let Some(left) =
             self.timetable.follow.as_ref().filter(|it| !service.banks().contains(it))
         {

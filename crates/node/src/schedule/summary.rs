@@ -12,7 +12,7 @@ use tidewater_base::PublicKey;
 use tidewater_program::{
     Filer, Job, Reader, declarations,
     library::{self, FilerReport, level},
-    members_of, with_sample_tables,
+    members_of, unaggregated, warnings_without_tables, with_sample_tables,
 };
 use tidewater_protocol::{Limits, Proposal, series::split};
 
@@ -54,26 +54,25 @@ pub(crate) fn reviewed_job(hub: &Hub, order: &Standing, view: &NodeView) -> Arc<
     if order.gives_tables { given_job(order) } else { likely_job(hub, order, view) }
 }
 
-/// What the next night would reveal and cost, if this order were set. Terms that the bank's present order names
-/// need no new consent.
+/// What the next night would reveal and cost, if this order were set. It lists no outputs that need consent
+/// if the order has that.
 pub(crate) fn preview(hub: &Hub, order: &Standing, view: &NodeView) -> Result<Preview, Problem> {
     let job = reviewed_job(hub, order, view);
     let night = Proposal { job, ..order.proposal(&order.next(unix_ms() / 1000)) };
     let mut preview = explain(hub, order, &night, view)?;
-    if view.order_on_same_terms(order).is_some() {
+    if order.consent().own {
         preview.unaggregated.clear();
     }
     Ok(preview)
 }
 
-/// Refuses new terms with an output that is not aggregated, unless the bank has allowed that.
-pub(crate) fn check_consent(hub: &Hub, order: &Standing, is_allowed: bool) -> Result<(), Problem> {
-    let view = hub.view();
+/// Refuses an order with an output that is not aggregated, unless it has the bank's consent.
+pub(crate) fn check_consent(hub: &Hub, order: &Standing, view: &NodeView) -> Result<(), Problem> {
     // No output of the clearing job is one bank's, and a long catalogue is slow to compile.
-    if is_allowed || level(&order.job).is_some() || view.order_on_same_terms(order).is_some() {
+    if order.consent().own || level(&order.job).is_some() {
         return Ok(());
     }
-    preview(hub, order, &view)?.check_aggregated(is_allowed)
+    preview(hub, order, view)?.check_aggregated(false)
 }
 
 impl NodeView {
@@ -90,17 +89,24 @@ impl NodeView {
     }
 }
 
-/// The outputs that are not aggregated, of a program that has no tables yet. If made-up tables do not tell, any may be.
-fn unaggregated_without_tables(night: &Proposal, banks: usize) -> Result<Vec<String>, Problem> {
+/// What can be said of a program that has no tables yet. Some programs do not compile with made-up ones.
+fn without_tables(night: &Proposal, banks: usize) -> Preview {
     let plan = with_sample_tables(&night.job, banks).and_then(|job| {
         Limits::default().compile(&Proposal { job: job.into(), ..night.clone() }, banks)
     });
-    if let Ok(plan) = plan {
-        return Ok(plan.unaggregated());
+    let (outputs, warnings) = match plan {
+        Ok(plan) => (
+            format!("\nRevealed, with made-up sizes:\n{}\n", plan.explain_outputs()),
+            plan.warnings(),
+        ),
+        Err(_) => (String::new(), warnings_without_tables(&night.job)),
+    };
+    Preview {
+        explanation: night.job.source.clone() + &outputs,
+        warnings,
+        unaggregated: unaggregated(&night.job),
+        ..proposals::outline(night)
     }
-    let declared = declarations(&night.job.source).map_err(Problem::invalid)?;
-    let outputs = declared.outputs.into_iter().chain(declared.reader_outputs);
-    Ok(outputs.map(|output| output.array.name).collect())
 }
 
 /// What a night of an order reveals and costs, and what its publisher may do.
@@ -146,11 +152,7 @@ fn explain_terms(order: &Standing, night: &Proposal, view: &NodeView) -> Result<
                     "\nThe reader {name:?} gets the public result, and what the program gives it. Its key is {key}."
                 );
             }
-            Preview {
-                explanation: terms.job.source.clone(),
-                unaggregated: unaggregated_without_tables(night, banks.len())?,
-                ..proposals::outline(night)
-            }
+            without_tables(night, banks.len())
         }
     };
     preview.explanation = format!("{summary}\n\n{}", preview.explanation);

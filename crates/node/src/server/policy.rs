@@ -1,10 +1,10 @@
-//! Tells a job that files a book why the bank's policy forbids its night.
+//! Tells a job that files a book why the bank's policy, or its order's lack of consent, forbids its night.
 
 use crate::{
     api::{Code, Doubt, Problem},
     control::policy::check,
     hub::{Hub, NodeView, blocking},
-    proposals, terms,
+    proposals, schedule, terms,
 };
 use axum::{
     body::to_bytes,
@@ -25,7 +25,7 @@ fn is_about_a_book(method: &Method, route: &str) -> bool {
     }
 }
 
-/// Refuses a book for a night that the policy forbids.
+/// Refuses a book for such a night.
 pub(super) async fn hold_books_back(
     State(hub): State<Arc<Hub>>,
     parameters: Result<RawPathParams, RawPathParamsRejection>,
@@ -33,7 +33,7 @@ pub(super) async fn hold_books_back(
     next: Next,
 ) -> Response {
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
-    let applies = hub.config.policy.limits_jobs() && is_about_a_book(request.method(), route);
+    let applies = is_about_a_book(request.method(), route);
     let name = parameters.iter().flatten().next().map(|(_, name)| name.to_owned());
     let Some(name) = name.filter(|_| applies) else { return next.run(request).await };
     let view = hub.view();
@@ -49,7 +49,7 @@ pub(super) async fn hold_books_back(
         if request.method() != Method::POST {
             return next.run(request).await;
         }
-        forbidden.message += ". A book that was filed before this policy still counts";
+        forbidden.message += ". A book that was filed before this rule still counts";
         forbidden.may_count = Some(Doubt::Lasting);
     }
     forbidden.into_response()
@@ -58,7 +58,11 @@ pub(super) async fn hold_books_back(
 /// Refuses a session whose terms the policy forbids. Those are the terms that it has opened on, or else the
 /// bank's own, or else those of the bank's standing order.
 async fn check_session(hub: &Arc<Hub>, view: &NodeView, name: &str) -> Result<(), Problem> {
+    schedule::check_book(view, name)?;
     let policy = &hub.config.policy;
+    if !policy.limits_jobs() {
+        return Ok(());
+    }
     let settled = terms::settled(hub, view, name).await.ok().flatten();
     let job = match (settled, view.plans.get(name)) {
         (settled, Some((own, plan))) if settled.is_none_or(|digest| digest == *own) => {

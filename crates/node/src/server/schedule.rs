@@ -6,7 +6,7 @@ use crate::{
     authorization,
     hub::{Hub, NodeView, blocking, parsing, unix_ms},
     layouts, proposals,
-    schedule::{self, counts_its_tables, explain, likely_job, read_order},
+    schedule::{self, explain, likely_job, read_order},
     standing::Standing,
     terms,
 };
@@ -22,7 +22,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tidewater_base::Revision;
+use tidewater_base::Digest;
 use tidewater_protocol::{
     Proposal,
     decisions::{Command, Subject},
@@ -45,6 +45,14 @@ pub(super) struct Replaced {
     /// The lowest revision that had not been cleared when the sender began. If it has been since, or a later
     /// one, the request is a `conflict`. By default, as this node knows it when the request arrives.
     replaces: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Shown {
+    /// Set nothing unless the request still comes to the order that a preview has shown under this digest.
+    #[param(value_type = Option<String>)]
+    order: Option<Digest>,
 }
 
 impl WhichOrder {
@@ -117,10 +125,11 @@ pub(super) async fn schedule(
 }
 
 /// Set the standing order of a prefix. It applies to sessions that this bank has not yet approved.
-#[utoipa::path(put, path = "/v1/schedule", params(ConsentQuery, Numbered, Replaced, LedgerWait), request_body = ScheduleRequest,
+#[utoipa::path(put, path = "/v1/schedule", params(Shown, ConsentQuery, Numbered, Replaced, LedgerWait), request_body = ScheduleRequest,
     responses((status = OK, body = Schedule, description = "The ledger has the order.")))]
 pub(super) async fn set_schedule(
     State(hub): State<Arc<Hub>>,
+    Query(Shown { order: shown }): Query<Shown>,
     Query(consent): Query<ConsentQuery>,
     Query(numbered): Query<Numbered>,
     Query(Replaced { replaces }): Query<Replaced>,
@@ -130,28 +139,37 @@ pub(super) async fn set_schedule(
     let (revision, wait) = (numbered.revision()?, wait.duration()?);
     hub.view().check_membership()?;
     let (own, at_first) = (hub.clone(), hub.view().engine.decisions.clone());
-    let (order, source) = parsing(move || {
-        let (order, source) = read_order(&own, parse_order(&body)?)?;
-        crate::control::policy::check(&own.config.policy, &order.timetable.prefix, &order.job)?;
-        if !source.changes_only_holidays() {
-            schedule::check_consent(&own, &order, consent.allow_unaggregated)?;
+    let read = move || read_order(&own, parse_order(&body)?, consent.allow_unaggregated);
+    let (asked, began) = (Arc::new(parsing(read).await?), Instant::now());
+    let prefix = &asked.order.timetable.prefix;
+    crate::control::policy::check(&hub.config.policy, prefix, &asked.order.job)?;
+    let age = layouts::age(&hub, prefix.clone(), wait).await?;
+    let (own, request) = (hub.clone(), asked.clone());
+    let order = parsing(move || {
+        let view = own.view();
+        let resolved = request.resolve(revision, age, &view)?;
+        let is_as_shown = shown.is_none_or(|shown| shown == resolved.as_shown());
+        let order = request.outcome(resolved, revision, &view);
+        if !is_as_shown && shown != Some(order.as_shown()) {
+            return Err(schedule::changed());
         }
-        Ok((order, source))
+        if !request.source.changes_only_holidays() {
+            schedule::check_consent(&own, &order, &view)?;
+        }
+        Ok(order)
     })
     .await?;
-    crate::control::changes::order(&hub, &order, &source, revision).await?;
+    crate::control::changes::order(&hub, &order, &asked.source, revision).await?;
     let earlier = hub.view().newest_order(&order.timetable.prefix).cloned();
     authorization::describe(format_args!(
         "the order for {}, revision {revision}",
         order.timetable.prefix
     ));
-    let began = Instant::now();
-    let age = layouts::age(&hub, order.timetable.prefix.clone(), wait).await?;
     crate::records::admit_order(&hub, &order).await?;
     let subject = order.subject();
     let known = at_first.latest(&subject).and_then(|it| super::decisions::listed((&subject, it)));
     let replaces = replaces.or(known.map(|it| it.first_unended())).unwrap_or(0);
-    let is_owner = authorization::is_owner();
+    let (is_owner, judged) = (authorization::is_owner(), order.as_judged());
     let make = move |view: &NodeView, now_ms| {
         let ending = view.decision_on(&order.timetable.prefix).filter(|it| it.ended);
         if ending.is_some_and(|it| (replaces..revision.get()).contains(&it.revision.get())) {
@@ -159,12 +177,7 @@ pub(super) async fn set_schedule(
                          again if it is still meant";
             return Err(Problem::new(Code::Conflict, cause));
         }
-        source.apply(
-            &layouts::declare(order.clone(), revision, age, view)?,
-            (revision, is_owner),
-            view,
-            now_ms,
-        )
+        asked.decide(judged, (revision, is_owner, age), view, now_ms)
     };
     let order = schedule::set(&hub, wait.saturating_sub(began.elapsed()), make).await?;
     if let Some(earlier) = earlier {
@@ -194,18 +207,16 @@ pub(super) async fn preview_schedule(
     body: Bytes,
 ) -> Result<Json<Preview>, Problem> {
     let preview = parsing(move || {
-        let ((order, _), view) = (read_order(&hub, parse_order(&body)?)?, hub.view());
-        // Setting it says what is wrong with its layout.
-        let mut order = layouts::declare(order.clone(), Revision::FIRST, layouts::Age::Old, &view)
-            .unwrap_or(order);
-        let is_old_file = order.gives_tables && !counts_its_tables(&order, &view);
-        order.gives_tables &= !is_old_file;
+        let (asked, view) = (read_order(&hub, parse_order(&body)?, false)?, hub.view());
+        let order = asked.foresee(&view);
         let mut preview = schedule::preview(&hub, &order, &view)?;
+        preview.order = Some(order.as_shown());
+        preview.warnings.extend(asked.warning);
         if order.gives_tables {
             preview.explanation += "\nThese are the tables that this bank reviews. Nights have them once more \
                                     banks than can be faulty have done so, and the publisher has published \
                                     them or they come with new terms.\n";
-        } else if is_old_file {
+        } else if asked.order.gives_tables {
             preview.explanation += "\nThe order has had these tables before, so they review nothing, and the \
                                     sizes above are those in force.\n";
         }
@@ -336,7 +347,8 @@ fn describe(
     let night = order.first(now_s, |name| is_open_to_change(name) && !view.is_passed_over(name));
     let proposal = Proposal { job, ..order.proposal(&night) };
     let (next, error) = match explain(hub, order, &proposal, view) {
-        Ok(preview) => (preview, None),
+        Ok(preview) if preview.unaggregated.is_empty() => (preview, None),
+        Ok(preview) => (preview, (!order.consent().own).then(|| order.lack_of_consent())),
         Err(problem) => (proposals::outline(&proposal), Some(problem.message)),
     };
     let unchanged = fixed.first().filter(|first| **first < night.name).cloned();

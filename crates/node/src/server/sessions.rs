@@ -173,6 +173,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         }
         let banks = view.service()?.banks();
         let cutoff = cutoff_unix_s.map_or(Cutoff::Manual, Cutoff::At);
+        crate::schedule::as_night(&hub, &name, &mut program)?;
         let is_own_job = !matches!(program, Program::Interrupted(_) | Program::Order(_));
         let is_clearing = matches!(program, Program::Clearing { .. });
         let is_unstated = is_clearing && floor::is_unstated(&program);
@@ -181,7 +182,11 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
                 let terms = interrupted::terms(&hub, &old, &name)?;
                 (terms.job, terms.cold || cold, Some(old))
             }
-            Program::Order(prefix) => (job_of(&hub, &prefix)?, cold, None),
+            Program::Order(prefix) => {
+                let prefix = if prefix.is_empty() { series_of(&name)?.into() } else { prefix };
+                let is_cold = view.newest_order(&prefix).is_some_and(|order| order.cold);
+                (job_of(&hub, &prefix)?, cold || is_cold, None)
+            }
             program => (proposals::job(program, &banks)?, cold, None),
         };
         let in_force = is_clearing
@@ -211,6 +216,14 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
     })
     .await
     .map_err(blame)
+}
+
+/// The prefix in the name of a night, or of its rerun.
+fn series_of(name: &str) -> Result<&str, Problem> {
+    let name = NightName::of(name);
+    let cause =
+        "give a catalogue or a program, as only a series' night can take its job from the series";
+    name.date.map(|_| name.stem()).ok_or_else(|| Problem::invalid(cause))
 }
 
 /// Whether a session that reads is a night of a standing order. Nothing else may pass the counts by.

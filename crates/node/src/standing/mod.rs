@@ -1,10 +1,13 @@
 //! A standing order, and the sessions that it stands for.
 
 mod calendar;
+mod consent;
 mod deposit;
 pub(crate) mod former;
 pub(crate) mod publishing;
 pub(crate) mod store;
+
+pub(crate) use consent::Consent;
 
 use crate::api::{Scheduled, Timetable};
 use serde::{Deserialize, Serialize};
@@ -62,7 +65,7 @@ pub(crate) struct Standing {
     pub layout: Option<String>,
     /// The digest of what the sender gave under this revision, by which a repeat is known after an amendment.
     pub request: Digest,
-    /// Every member sees the digest. This keeps them from testing guesses at the order.
+    /// Every member sees the digest. This keeps them from testing guesses at the order. It also has the [`Consent`].
     pub salt: [u8; 32],
     /// What the ledger knows it by. It is the key in the store.
     #[serde(skip)]
@@ -110,8 +113,8 @@ impl Standing {
     }
 
     /// The finished document, with its digest.
-    pub fn salted(self, salt: [u8; 32]) -> Self {
-        Self { salt, ..self }.hashed()
+    pub fn salted(self, entropy: [u8; 32]) -> Self {
+        Self { salt: self.consent().marking(entropy), ..self }.hashed()
     }
 
     /// A decoded document, with its digest.

@@ -1,7 +1,7 @@
 //! An order's publisher, between the API's options and the standing terms.
 
 use crate::api::{DEFAULT_MAX_CHANGE_PERCENT, DEFAULT_MAX_HOLIDAYS, PublisherCard, Timetable};
-use tidewater_program::library::level;
+use tidewater_program::{Job, library::level};
 use tidewater_protocol::{
     HOLIDAY_NOTICE_DAYS,
     series::{Publishing, StandingTerms},
@@ -41,6 +41,23 @@ pub(crate) fn naming(timetable: Timetable, it: &Publishing) -> Timetable {
         allow: timetable.allow.or(Some(it.allow.iter().cloned().collect())),
         max_change_percent: timetable.max_change_percent.or(Some(it.max_change_percent)),
         max_holidays: timetable.max_holidays.or(Some(it.max_holidays)),
+        ..timetable
+    }
+}
+
+/// A timetable that has these rights over a job's tables wherever it names none. Rights that are the default stay
+/// unnamed, so that a request which is sent again gives the same timetable.
+pub(crate) fn with_rights(timetable: Timetable, it: &Publishing, job: &Job) -> Timetable {
+    let names = Vec::from_iter(it.allow.iter().cloned());
+    let is_default = if level(job).is_some() { names == ["limits"] } else { names.is_empty() };
+    let allow = timetable.allow.or((!is_default).then_some(names));
+    let has_holidays = it.allows("holidays") && allow.iter().flatten().any(|it| it == "holidays");
+    let percent = Some(it.max_change_percent).filter(|it| *it != DEFAULT_MAX_CHANGE_PERCENT);
+    let holidays = Some(it.max_holidays).filter(|it| has_holidays && *it != DEFAULT_MAX_HOLIDAYS);
+    Timetable {
+        allow,
+        max_change_percent: timetable.max_change_percent.or(percent),
+        max_holidays: timetable.max_holidays.or(holidays),
         ..timetable
     }
 }

@@ -220,7 +220,9 @@ fn a_bank_whose_order_differs_is_named_and_approves_nothing() {
 fn a_bank_keeps_to_its_old_terms_until_the_new_are_agreed_and_its_approval_then_moves() {
     let consortium = Consortium::found(4);
     let (banks, cutoff) = (&consortium.banks, due());
-    banks.iter().for_each(|bank| drop(set(bank, far(), &catalogue(), None)));
+    let mut not_due = order(cutoff, &catalogue(), None);
+    not_due.timetable.lead_minutes = Some(1);
+    banks.iter().for_each(|bank| drop(bank.client().set_schedule(&not_due).unwrap()));
     let mut new = order(cutoff, &regrouped(), None);
     new.timetable.until_agreed = true;
     banks[..2].iter().for_each(|bank| drop(bank.client().anew().set_schedule(&new).unwrap()));

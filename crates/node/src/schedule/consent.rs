@@ -1,0 +1,72 @@
+//! Holds every night of an order to the [consent](crate::standing::Consent) that the order has.
+//!
+//! An order is judged when it is set. But the nights that it reads can change the verdict, and an order may be
+//! older than the rule. So each night's own job is judged again, before its approval and before its book.
+
+use crate::{
+    api::{Code, Problem},
+    hub::NodeView,
+    layouts::is_approved_by_hand,
+    standing::Standing,
+};
+use std::sync::Arc;
+use tidewater_base::Digest;
+use tidewater_program::{Job, unaggregated};
+use tidewater_protocol::{
+    decisions::{Decision, Subject},
+    orders::is_night_of,
+};
+
+impl Standing {
+    /// What to say of a night that needs consent which the order lacks.
+    pub fn lack_of_consent(&self) -> String {
+        format!(
+            "its outputs are not known to be aggregated, and the order has no consent to that. `tidewater \
+             schedule show {}` warns of each. If they are meant, set the order again with \
+             --allow-unaggregated and a higher --revision",
+            self.timetable.prefix
+        )
+    }
+
+    /// Why it approves no night that has this job, if so.
+    pub fn withholds_consent(&self, job: &Job) -> Option<String> {
+        let is_refused = !self.consents_to(job) && !unaggregated(job).is_empty();
+        is_refused.then(|| self.lack_of_consent())
+    }
+}
+
+/// Refuses a night that needs consent, unless its order has that, or the bank has approved these very terms by hand.
+pub(crate) fn check_night(
+    view: &NodeView,
+    name: &str,
+    (digest, job): (Digest, &Job),
+) -> Result<(), Problem> {
+    let approval = view.engine.decisions.latest(&Subject::Approval(name.into()));
+    if is_approved_by_hand(view, name) && approval.and_then(Decision::in_force) == Some(digest) {
+        return Ok(());
+    }
+    let Some(order) = order_of(view, name) else {
+        // The engine may be ahead of this view.
+        let unknown = || Problem::new(Code::Unavailable, "its order is not in force yet");
+        return unaggregated(job).is_empty().then_some(()).ok_or_else(unknown);
+    };
+    order.withholds_consent(job).map_or(Ok(()), |cause| {
+        Err(Problem::new(Code::Policy, format_args!("this bank does not join {name}, as {cause}")))
+    })
+}
+
+/// Refuses a book for a night that an order has approved without the consent that it needs. One whose order has
+/// been replaced or cleared goes on, as what it had is no longer known.
+pub(crate) fn check_book(view: &NodeView, name: &str) -> Result<(), Problem> {
+    let Some((digest, plan)) = view.plans.get(name) else { return Ok(()) };
+    match order_of(view, name).is_some_and(|order| order.job.source == plan.job().source) {
+        true => check_night(view, name, (*digest, plan.job())),
+        false => Ok(()),
+    }
+}
+
+/// The bank's newest order, of the prefix that a night has.
+fn order_of<'a>(view: &'a NodeView, name: &str) -> Option<&'a Arc<Standing>> {
+    let mut prefixes = view.orders.documents.values().map(|order| &order.timetable.prefix);
+    view.newest_order(prefixes.find(|prefix| is_night_of(name, prefix))?)
+}
