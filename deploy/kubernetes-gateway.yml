@@ -1,7 +1,8 @@
 # One bank's gateway, to go with kubernetes.yml. See docs/guides/networks.md.
 #
 # 1. In kubernetes.yml, add "--gateway", "tidewater-gateway:8443" to the arguments of `init`, and remove
-#    the Service tidewater-peers.
+#    the Service tidewater-peers. If the bank has its folder already, set `gateways` in node.toml instead of
+#    changing `init`.
 # 2. Give the gateway the bank's public card: kubectl create configmap tidewater-card --from-file card.json
 # 3. Set the image below.
 apiVersion: apps/v1

@@ -17,6 +17,8 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
+      # So that api.crt is for tidewater-0.tidewater.NAMESPACE.svc.cluster.local, which may have 64 characters.
+      setHostnameAsFQDN: true
       securityContext:
         runAsNonRoot: true
         runAsUser: 7400

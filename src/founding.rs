@@ -92,25 +92,34 @@ impl Init {
             let mut cards = earlier.chain(joined).flat_map(|roster| roster.cards().to_vec());
             let had_address =
                 cards.any(|it| it.name == self.name && it.address == self.address.text);
-            // What the command leaves open, the operator may have set since.
+            // What the command leaves open, the operator may have set since. A member's settings are the operator's
+            // alone, since a pod runs this command at each start.
+            let settings = [
+                ("--listen", self.listen.is_some_and(|it| it != own.listen)),
+                ("--gateway", !config.gateways.iter().all(|it| own.gateways.contains(it))),
+                ("--api", api.is_some() && (api, plain) != (own.api, own.plain)),
+            ];
             let differences = [
                 ("--name", card.name != self.name),
                 ("--address", card.address != self.address.text && !had_address && !is_as_first),
-                ("--listen", self.listen.is_some_and(|it| it != own.listen)),
-                ("--gateway", !config.gateways.is_empty() && config.gateways != own.gateways),
-                ("--api", api.is_some() && (api, plain) != (own.api, own.plain)),
                 (
                     "--key-command",
                     config.key_command.is_some() && config.key_command != own.key_command,
                 ),
                 ("--recovery", is_replaced && !has_joined && !is_as_first),
             ];
-            if let Some((option, _)) = differences.iter().find(|(_, differs)| *differs) {
+            let mut binding = differences.iter().chain(settings.iter().filter(|_| !has_joined));
+            if let Some((option, _)) = binding.find(|(_, differs)| *differs) {
                 let path = folder.path().display();
                 let cause = format!(
                     "{path} already holds a bank, with another {option}; name a new folder"
                 );
                 return Err(Kind::Invalid.because(cause));
+            }
+            for (option, _) in settings.iter().filter(|(_, differs)| *differs) {
+                eprintln!(
+                    "warning: node.toml has another setting than {option}, and that stays in use"
+                );
             }
             if is_replaced {
                 eprintln!(

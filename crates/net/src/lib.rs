@@ -47,6 +47,7 @@ mod api;
 mod batching;
 mod callers;
 mod driver;
+mod files;
 mod greeting;
 #[cfg_attr(not(feature = "impairment"), expect(dead_code, reason = "nothing can turn it on"))]
 mod impairment;
@@ -84,6 +85,7 @@ pub use api::{
     StandIn, StartError, Visit, Visitors,
 };
 pub use ed25519_dalek::SigningKey;
+pub use files::{affordable, most_files};
 #[cfg(feature = "impairment")]
 pub use impairment::{Conditions, Impairment, Traffic};
 pub use layout::most_held_for_a_peer;

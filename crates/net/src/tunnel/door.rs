@@ -10,7 +10,7 @@ use super::{
     stream::{self, STEP, Tunnel},
     wire::{Challenge, Guests, Hello, Key, Reply, Request},
 };
-use crate::callers::holder;
+use crate::{callers::holder, files::affordable};
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use std::{
@@ -130,7 +130,7 @@ impl Door {
             let (tcp, from) = stream::next_caller(&listener).await;
             let greeting = timeout(3 * STEP, self.clone().greet(tcp, side));
             strangers.spawn(holder(from.ip()), MAX_STRANGERS, greeting);
-            strangers.trim(MAX_STRANGERS);
+            strangers.trim(affordable(MAX_STRANGERS));
         }
     }
 

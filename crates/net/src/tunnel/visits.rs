@@ -15,7 +15,7 @@ use super::{
     stream::{self, Tunnel},
     wire::{self, Request, Visitor},
 };
-use crate::{api::Visitors, callers::holder};
+use crate::{api::Visitors, callers::holder, files::affordable};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use std::{
     collections::HashMap,
@@ -67,7 +67,7 @@ pub(super) async fn forward(door: Arc<Door>, listener: TcpListener) {
             Some(())
         };
         waiting.spawn(address, MAX_STRANGERS, timeout(AWAITING_PARKED, handing));
-        waiting.trim(MAX_STRANGERS);
+        waiting.trim(affordable(MAX_STRANGERS));
     }
 }
 

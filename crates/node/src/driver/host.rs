@@ -24,6 +24,7 @@ impl Host {
         members: usize,
         visitors: Option<Visitors>,
     ) -> Result<Self, Error> {
+        check_open_files(&config, members)?;
         let port = hooks.open_port(port_settings(&config, members, visitors.clone()));
         Ok(Self { port: port.map_err(Error::start)?, config, hooks, release, visitors })
     }
@@ -68,6 +69,24 @@ impl Host {
         let membership = membership(&self.config, self.release, roster, me, link_key);
         self.port.join(membership, sink).map_err(Error::start)
     }
+}
+
+/// Refuses a limit on open files under which callers could leave the store none.
+fn check_open_files(config: &Config, members: usize) -> Result<(), Error> {
+    /// For the store and the commands' connections.
+    const OWN: usize = 320;
+    let listener = config.filers.as_ref().map_or(0, |_| crate::listener::BOUNDS.connections);
+    // A member may have a tunnel, a parked one at each end, and a leg to each gateway.
+    let links = members * (3 + config.gateways.len());
+    let (needed, most) = (OWN + listener + links, tidewater_net::most_files());
+    // A door and a balancer each have their share beside that.
+    if needed + 2 * tidewater_net::affordable(usize::MAX) > most {
+        let advice = (2 * needed).next_power_of_two();
+        return Err(Error::start(format_args!(
+            "this node may open only {most} files; allow it {advice}, with `ulimit -n` or LimitNOFILE"
+        )));
+    }
+    Ok(())
 }
 
 /// The settings of a node's port, among this many members.

@@ -80,7 +80,7 @@ impl Listener for Port {
     async fn accept(&mut self) -> (Stream, SocketAddr) {
         loop {
             tokio::select! {
-                (stream, address) = self.entrance.next(), if self.awaited.len() < MAX_AWAITED => {
+                (stream, address) = self.entrance.next(), if self.awaited.len() < tidewater_net::affordable(MAX_AWAITED) => {
                     let mut stream = BufReader::with_capacity(MAX_HEADER_BYTES, stream);
                     if !self.is_balancer(address) {
                         return (stream, address);

@@ -54,7 +54,7 @@ use std::{
 };
 use tokio::runtime::{self, Runtime};
 
-const BOUNDS: Bounds = Bounds {
+pub(crate) const BOUNDS: Bounds = Bounds {
     connections: 512,
     strangers: 256,
     trial: Duration::from_secs(2),
