@@ -1,17 +1,19 @@
 """Secret keys and the programs that ship, on real nodes."""
 
+import hashlib
 import json
 import re
 import shutil
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from clock import Clock
 from codes import INVALID
-from consortium import PATIENCE, Consortium, each, order, utc
+from consortium import PATIENCE, Consortium, each, order, soon, utc
 from steps import call, restore, secret_of
 from test_readers import admit, listen
 from test_recovery import key_of
@@ -184,6 +186,45 @@ def test_anonymous_reports_reach_everyone_and_a_liar_spoils_only_its_own(
     wanted = [*sorted(text for own in texts for text in own), "\N{REPLACEMENT CHARACTER}" * 2]
     assert mix.read(clients[0], "tips", seed=seeds[0]) == wanted
     assert not seeds[0].exists() and seeds[1].stat().st_mode & 0o077 == 0
+
+
+def test_no_keys_number_stays_on_a_stack_after_the_night(consortium: Consortium) -> None:
+    nodes, keys = consortium.found(), [f"INV{nth}Q" for nth in range(40)]
+    rows = "".join(f"{key},{1234567 + 977 * nth}.13\n" for nth, key in enumerate(keys))
+    book = consortium.write("book.csv", f"invoice,amount\n{rows}")
+    consortium.open("k-1", nodes, ["--program", PROGRAMS / "invoices.tw"])
+    each(lambda node: node.ok("submit", "k-1", book), nodes)
+    consortium.finish("k-1", nodes)
+    each(lambda node: node.json("result", "k-1", "--book", book), nodes)
+    start = b"tidewater 1 key" + bytes.fromhex(nodes[0].json("status")["roster"])
+
+    def spellings(key: str) -> list[bytes]:
+        """As a word, and as the codec writes it."""
+        framed = b"".join(len(it).to_bytes(4) + it.encode() for it in ("k-1", key))
+        number = 1 + int.from_bytes(hashlib.sha256(start + framed).digest()[:16]) % (2**60 - 2)
+        return [
+            number.to_bytes(8, "little"),
+            bytes(2 * number >> 7 * nth & 127 | 128 for nth in range(7)),
+        ]
+
+    def stacks(pid: int) -> Iterator[bytes]:
+        with Path(f"/proc/{pid}/mem").open("rb", 0) as memory:
+            for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+                low, high = (int(end, 16) for end in line.split()[0].split("-"))
+                if line.split()[1].startswith("rw") and 2040 <= (high - low) >> 10 <= 2060:
+                    # Its thread may have ended meanwhile.
+                    with suppress(OSError):
+                        memory.seek(low)
+                        yield memory.read(high - low)
+
+    def are_gone() -> bool:
+        seen = b"".join(
+            stack for node in nodes if node.process for stack in stacks(node.process.pid)
+        )
+        assert seen
+        return not any(spelling in seen for key in keys for spelling in spellings(key))
+
+    assert soon(are_gone, 20, 2)
 
 
 def test_only_the_seed_proves_who_wrote_an_anonymous_report(consortium: Consortium) -> None:

@@ -12,6 +12,11 @@ pub fn wiping_stack<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Zeroes as much of this thread's stack as reading or dealing a whole book can use. That is too slow for small work.
+pub fn wipe_deep_stack() {
+    in_own_frame(|| _ = black_box(&mut [0u8; 16 * DEPTH]));
+}
+
 #[inline(never)]
 fn in_own_frame<T>(work: impl FnOnce() -> T) -> T {
     work()

@@ -38,7 +38,11 @@ impl ChoreThreads {
         // A node that stops does not wait for it.
         let service = Arc::downgrade(service);
         let body = move || {
+            let is_own = matches!(chore.kind, ChoreKind::Own);
             pool.install(|| chore.run());
+            if is_own {
+                pool.spawn_broadcast(|_| tidewater_base::wipe_deep_stack());
+            }
             service.upgrade().inspect(|service| service.tell(Input::ChoreDone));
             Ok::<_, Error>(())
         };

@@ -19,6 +19,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
+use tidewater_base::wipe_deep_stack;
 use tidewater_base::{Disk, DiskError, Revision, Roster};
 use tidewater_protocol::Resources;
 use tokio::sync::watch;
@@ -217,7 +218,11 @@ pub(crate) async fn parsing<T: Send + 'static>(
     let in_turn = move || {
         // The turn lasts as long as the work, even if the request is dropped meanwhile.
         let _turn = turn;
-        work()
+        // A secret key's number is a whole secret by itself, and sorting or hashing leaves copies.
+        let outcome = tidewater_base::wiping_stack(work);
+        wipe_deep_stack();
+        rayon::spawn_broadcast(|_| wipe_deep_stack());
+        outcome
     };
     blocking(in_turn).await
 }

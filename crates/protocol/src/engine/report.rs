@@ -8,6 +8,7 @@ use crate::{
     member::stalls::{Holdup, Outlook},
 };
 use std::time::Duration;
+use tidewater_algebra::ring::Demand;
 use tidewater_base::PartySet;
 
 impl Engine {
@@ -164,14 +165,20 @@ impl Engine {
         };
         let passed_over = outlook.ledger.is_passed_over(outlook.committee, session)
             && !self.tasks.desk.awaits_receipt(session);
+        let due = session.due_stock(outlook.committee, &self.shared.limits);
+        let (stock, demand) = coarse(
+            [&session.terms.demand, &session.terms.screened],
+            &session.online.attempt.stock,
+            &due,
+        );
         SessionStatus {
             phase,
             extended_to,
             extending: closing.extensions.keys().copied().collect(),
             late: session.is_late(outlook.committee),
             filed: session.accepted().map(|input| input.dealer).collect(),
-            stock: session.online.attempt.stock.clone(),
-            demand: session.due_stock(outlook.committee, &self.shared.limits),
+            stock,
+            demand,
             lots: session.lots_in_flight().count(),
             attempt: session.online.attempt.number,
             step: progress.map_or(0, |progress| progress.step),
@@ -233,5 +240,43 @@ impl Engine {
             by: by.iter().collect(),
         };
         self.ledger().approvals.iter().map(approval).collect()
+    }
+}
+
+/// The stock and the demand to show. What screens call for counts a result's flags, which the status must not tell.
+/// So both are then powers of two, and still equal only once all is made.
+fn coarse([most, screened]: [&Demand; 2], stock: &Demand, due: &Demand) -> (Demand, Demand) {
+    let shown = |(item, due): (_, u64)| {
+        let made = stock.get(item);
+        if screened.get(item) == 0 || due == 0 {
+            return ((item, made), (item, due));
+        }
+        let demand = due.next_power_of_two().min(most.get(item).max(due));
+        let below = made.checked_ilog2().map_or(0, |bits| 1 << bits);
+        ((item, if made >= due { demand } else { below }), (item, demand))
+    };
+    let (stock, demand): (Vec<_>, Vec<_>) = due.iter().map(shown).unzip();
+    (stock.into_iter().collect(), demand.into_iter().collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_algebra::ring::{Item, Modulus};
+
+    #[test]
+    fn one_more_flag_changes_neither_the_demand_nor_the_stock_that_is_shown() {
+        let item = Item::Digit(Modulus::F61);
+        let of = |count| Demand::from_iter([(item, count)]);
+        let shown = |screened, made, due| {
+            let (stock, demand) = coarse([&of(3000), &of(screened)], &of(made), &of(due));
+            (stock.get(item), demand.get(item))
+        };
+        for due in [2013, 2014] {
+            assert_eq!(shown(2900, due - 1, due), (1024, 2048));
+            assert_eq!(shown(2900, due + 9, due), (2048, 2048));
+        }
+        assert_eq!(shown(2900, 2500, 2500), (3000, 3000));
+        assert_eq!(shown(0, 7, 3000), (7, 3000));
     }
 }
