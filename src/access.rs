@@ -90,6 +90,9 @@ pub struct MakeToken {
     numbered: Numbered,
 }
 
+const KEEP_THE_SECRET: &str =
+    "keep the secret that was printed, which works once `token list` shows this revision";
+
 impl MakeToken {
     fn run(self, context: &Context) -> Result<()> {
         let Self { name, allow, person, expires, subject, digest, out, numbered } = self;
@@ -109,13 +112,20 @@ impl MakeToken {
             (None, saved) => give(context, &numbered, &new, saved.as_deref(), || ()),
         };
         let path = out.or(own);
-        if let Some(pending) = made.as_ref().err().and_then(failure::pending) {
-            // No second run could print this secret, which works once the token is confirmed.
-            let secret = new.token.clone().filter(|_| path.is_none());
-            let value = json!({ "grant": grant, "token": secret, "pending": pending });
-            context.print(&value, secret.unwrap_or(pending.to_string()))?;
-        }
-        let made = made?;
+        let made = made.or_else(|error| {
+            // No second run could print this secret, which works if the request still takes effect.
+            let (pending, secret) =
+                (failure::pending(&error), new.token.clone().filter(|_| path.is_none()));
+            let may_land =
+                pending.is_some() || matches!(Kind::of(&error), Kind::Timeout | Kind::Unavailable);
+            let Some(text) =
+                secret.clone().or(pending.map(|it| it.to_string())).filter(|_| may_land)
+            else {
+                return Err(error);
+            };
+            context.print(&json!({ "grant": grant, "token": secret, "pending": pending }), text)?;
+            Err(if pending.is_some() { error } else { error.context(KEEP_THE_SECRET) })
+        })?;
         let text = match path {
             Some(path) => format!("The token {name} is in {}.", path.display()),
             None if digest.is_some() => format!("The token {name} is in force."),

@@ -109,9 +109,10 @@ fuzz_target!(|data: &[u8]| {
     }
     let Ok(found) = verify_audit_log(folder, 1, None) else { return assert!(is_damaged) };
     assert!(found.faults.is_empty() || texts != *sound || is_damaged, "{:?}", found.faults);
-    // With no signed line left, only a digest that was kept elsewhere can show what is gone.
+    // Once the chain has begun anew, or no entry is left, only a digest that was kept elsewhere shows what is gone.
     let has_chain = lines(&texts).any(|line| SignedLine::parse(line).is_some());
-    if found.faults.is_empty() && !is_damaged && has_chain {
+    let is_checkable = has_chain || !is_resumed && !entries(&texts).is_empty();
+    if found.faults.is_empty() && !is_damaged && is_checkable {
         assert_eq!(entries(&texts), entries(sound));
     }
 });

@@ -1,6 +1,6 @@
 """The audit log."""
 
-from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, soon
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, soon, start
 from steps import call, paused
 
 
@@ -26,3 +26,23 @@ def test_an_ending_is_audited_before_the_node_has_caught_up(consortium: Consorti
         return "DELETE /v1/tokens/weak" in (alder.folder / "audit.log").read_text()
 
     assert soon(is_audited, PATIENCE)
+
+
+def test_no_request_succeeds_without_its_line(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    log = alder.folder / "audit.log"
+    log.rename(log.with_suffix(".log.1"))
+    for name, restarts in ("tuesday", False), ("wednesday", True):
+        log.mkdir()
+        assert alder.run("result", "monday", "--timeout", 2).returncode != 0
+        alder.ok("approve", name, *consortium.clearing, "--yes")
+        if restarts:
+            alder.kill()
+        log.rmdir()
+        if restarts:
+            start([alder])
+        assert soon(lambda name=name: log.is_file() and name in log.read_text(), PATIENCE)
+        alder.ok("result", "monday")
+        log.rename(log.with_suffix(f".{name}"))
+    alder.ok("audit", "verify")

@@ -1,7 +1,9 @@
 """A bank's policy, its two persons, its tokens' expiry, its audit log and what awaits it."""
 
+import http.client
 import json
 import shutil
+import ssl
 import subprocess
 import time
 from datetime import timedelta
@@ -9,11 +11,17 @@ from pathlib import Path
 
 import pytest
 from clock import Clock
-from codes import REFUSED, UNAVAILABLE, UNSOUND
+from codes import REFUSED, TIMEOUT, UNAVAILABLE, UNSOUND
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
 from releases import NEXT, Package, stage, wait
+from steps import call, paused
 
 import tidewater
+
+SUBJECT = (
+    "/O=Alder, Inc./organizationIdentifier=LEI-1/postalCode=8001/street=Quay 1/title=Dr"
+    "/GN=A+SN=B/serialNumber=7/CN=Anna/emailAddress=anna@alder.example"
+)
 
 
 def impose(node: Node, policy: str) -> None:
@@ -158,6 +166,64 @@ def test_no_clock_or_backup_revives_what_has_expired(
     assert [own["name"] for own in alder.json("token", "list")] == ["token", "ben"]
 
 
+@pytest.mark.parametrize("days", [-40, 40])
+def test_a_clock_that_was_wrong_for_a_while_ends_no_token(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, days: int
+) -> None:
+    alder, *_ = consortium.found()
+    anna = token(alder, "anna", "anna")
+    secret, clock = Path(str(anna[1])).read_text().strip(), Clock(monkeypatch, consortium.root)
+    clock.set(time.time() + days * 86400, [alder])
+    assert (call(alder, secret, "GET", "/v1/status")[0] == 200) == (days < 0)
+    clock.move(time.time())
+
+    def is_right() -> bool:
+        call(alder, secret, "GET", "/v1/status")
+        return "the clock's jump has lasted" in alder.log.read_text()
+
+    assert soon(is_right, PATIENCE, 0.02)
+    for _ in range(20):
+        assert call(alder, secret, "GET", "/v1/status")[0] == 200
+
+
+def test_a_confirmation_that_timed_out_cannot_be_rejected(consortium: Consortium) -> None:
+    alder, *others = consortium.found()
+    anna, ben = token(alder, "anna", "anna"), token(alder, "ben", "ben")
+    impose(alder, "approvers = 2")
+    digest = ask(alder, *anna, "approve", "night-1", *consortium.clearing, "--yes")
+    with paused(*others):
+
+        def is_saved() -> bool:
+            alder.run(*ben, "confirm", digest, "--yes", "--timeout", 3)
+            return "the ledger has not answered" in (alder.folder / "audit.log").read_text()
+
+        assert soon(is_saved, PATIENCE)
+    assert alder.answer(*anna, "confirm", digest, "--reject").returncode == REFUSED
+    assert alder.json("confirm") == []
+    alder.ok(*ben, "confirm", digest, "--yes")
+
+
+def test_the_audit_log_says_what_was_confirmed_and_who_asked(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    anna = token(alder, "anna", "anna")
+    impose(alder, "approvers = 2")
+    digest = ask(alder, "token", "new", "third", "--allow", "approve", "--person", "dora")
+    alder.ok(*anna, "confirm", digest, "--yes")
+    detail = alder.json("audit")[-1]["detail"]
+    assert "as owner asked" in detail and "may [approve], revision 1, for dora" in detail
+
+
+def test_a_token_that_times_out_still_gives_its_secret(consortium: Consortium) -> None:
+    alder, *others = consortium.found()
+    with paused(*others):
+        with pytest.raises(TimeoutError) as late:
+            tidewater.Client.from_folder(alder.folder).new_token("job", "read", timeout=5)
+        done = alder.run("token", "new", "desk", "--allow", "read", "--timeout", 5)
+    assert done.returncode == TIMEOUT
+    for secret in vars(late.value)["token"], done.stdout.strip():
+        assert soon(lambda own=secret: call(alder, own, "GET", "/v1/audit")[0] == 200, PATIENCE)
+
+
 def test_the_audit_log_shows_a_cut_across_rotation_and_a_new_key(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     anna, log = token(alder, "anna", "anna"), alder.folder / "audit.log"
@@ -279,14 +345,17 @@ def test_an_upgrade_needs_two_persons_and_its_test_run_ignores_the_policy(
     alder.ok("audit", "verify")
 
 
-def test_the_command_and_python_show_a_client_certificate(consortium: Consortium) -> None:
+def test_the_command_and_python_show_a_client_certificate(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
     alder, *_ = consortium.found()
     staff, anna = alder.folder / "staff.pem", consortium.root / "anna.pem"
     make = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-days", "2"]
     issued = ["-CA", staff, "-CAkey", staff, "-addext", "basicConstraints=CA:false"]
     for path, options in (
         (staff, ["-subj", "/CN=Staff"]),
-        (anna, ["-subj", "/O=Alder/CN=Anna", *issued]),
+        (anna, ["-subj", SUBJECT, *issued]),
     ):
         made = subprocess.run([*make, "-keyout", "-", *options], check=True, capture_output=True)
         path.touch(0o600)
@@ -294,9 +363,32 @@ def test_the_command_and_python_show_a_client_certificate(consortium: Consortium
     alder.configure(plain="false")
     impose(alder, 'client_ca = "staff.pem"')
     path = consortium.root / "anna.token"
-    alder.ok("token", "new", "anna", "--subject", "CN=Anna,O=Alder", "--out", path)
+    shown = ["openssl", "x509", "-in", anna, "-noout", "-subject", "-nameopt", "RFC2253,-esc_msb"]
+    subject = subprocess.check_output(shown, text=True).strip().removeprefix("subject=")
+    alder.ok("token", "new", "anna", "--subject", subject, "--out", path)
+    other = ["--subject", subject.replace("Anna", "Ben"), "--out", path.with_suffix(".other")]
+    alder.ok("token", "new", "ben", *other)
     url, ca = "https://{}:{}".format(*alder.endpoint()), alder.folder / "api.crt"
     remote = ["--url", url, "--ca", ca, "--token-file", path, "status"]
     assert alder.run(*remote).returncode == REFUSED
     alder.ok("--client-cert", anna, *remote)
     assert tidewater.Client(url, path.read_text(), ca=ca, client_cert=anna).status()
+    bens = ["--url", url, "--ca", ca, "--token-file", other[-1], "--client-cert", anna, "status"]
+    assert alder.run(*bens).returncode == REFUSED
+
+    # A connection that is kept alive outlasts the certificate.
+    context = ssl.create_default_context(cafile=ca)
+    context.load_cert_chain(anna)
+    kept = http.client.HTTPSConnection(*alder.endpoint(), context=context)
+
+    def status() -> int:
+        kept.request(
+            "GET", "/v1/status", headers={"Authorization": f"Bearer {path.read_text().strip()}"}
+        )
+        answer = kept.getresponse()
+        answer.read()
+        return answer.status
+
+    assert status() == 200
+    clock.move(time.time() + 3 * 86400)
+    assert soon(lambda: status() == 401, PATIENCE, 1)

@@ -3,7 +3,13 @@
 use crate::Permit;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
-use std::{collections::BTreeSet, fmt, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fmt, io,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tidewater_base::{Digest, Identity, Party, PartySet, PublicKey, Roster};
 use zeroize::Zeroizing;
 
@@ -281,8 +287,9 @@ pub struct PeerStatus {
     pub silent: Duration,
     /// Why the link broke or the last dial failed. Cleared when the link comes up.
     pub last_error: Option<LinkError>,
-    /// How far the peer's clock was ahead of ours when the link came up, give or take `rtt / 2`.
-    pub clock_skew_ms: Option<i64>,
+    /// A moment, and the milliseconds since the Unix epoch that the peer's clock then showed, give or take `rtt / 2`.
+    /// It is no skew, since that would be wrong as soon as this host's clock was set.
+    pub clock: Option<(Instant, i64)>,
     /// The release that the peer says it runs, while the link is up.
     pub release: Option<String>,
     /// QUIC packets sent on the current link.
@@ -299,6 +306,18 @@ pub struct PeerStatus {
     pub blocked_mtu: Option<u16>,
     /// Whether the peer has said within the last minute that another node uses our key.
     pub sees_twin: bool,
+}
+
+impl PeerStatus {
+    /// What the peer's clock shows now.
+    pub fn unix_ms(&self) -> Option<i64> {
+        self.clock.map(|(at, shown)| shown.saturating_add(at.elapsed().as_millis() as i64))
+    }
+
+    /// How far that is ahead of this host's.
+    pub fn clock_skew_ms(&self) -> Option<i64> {
+        Some(self.unix_ms()?.saturating_sub(crate::greeting::unix_ms()))
+    }
 }
 
 /// Why there is no link to a party.

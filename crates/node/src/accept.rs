@@ -6,6 +6,7 @@
 
 use crate::{
     api::Problem,
+    ciphers::{subject, validity},
     tls::{Certified, renewed},
 };
 use axum::{Router, serve::Listener};
@@ -54,14 +55,21 @@ pub(crate) struct Bounds {
     pub is_public: bool,
 }
 
+/// What a client's certificate says.
+#[derive(Clone)]
+pub(crate) struct Shown {
+    pub subject: String,
+    pub expires_unix_s: u64,
+}
+
 /// The connection that a request came on.
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub address: String,
     /// Whether it is of the node's own user, on the owner's socket.
     pub is_owner: bool,
-    /// The subject of its client certificate, if the port has asked for one and found it valid.
-    pub subject: Option<String>,
+    /// Its client certificate, if the port has asked for one and found it valid.
+    pub certificate: Option<Shown>,
     trusted: Arc<AtomicBool>,
     /// The name of the token that it showed last.
     token: Arc<Mutex<Option<String>>>,
@@ -75,7 +83,7 @@ impl Caller {
         Self {
             address,
             is_owner: false,
-            subject: None,
+            certificate: None,
             trusted: Arc::default(),
             token: Arc::default(),
             kept: Arc::default(),
@@ -221,8 +229,10 @@ async fn converse_securely(
     if first == TLS_HANDSHAKE {
         let secured = timeout_at(deadline, tls.accept(stream)).await.ok()?.ok()?;
         let shown = secured.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let subject = shown.and_then(|certificate| crate::ciphers::subject(certificate));
-        converse(secured, app, Caller { subject, ..caller }, bounds).await;
+        let certificate = shown.and_then(|der| {
+            Some(Shown { subject: subject(der)?, expires_unix_s: *validity(der)?.end() })
+        });
+        converse(secured, app, Caller { certificate, ..caller }, bounds).await;
     } else {
         let advice = match bounds.is_public {
             true => "this port speaks TLS; use https://",

@@ -80,8 +80,11 @@ impl Changes {
     pub async fn audit_unfinished(&self, audit: &Arc<AuditLog>) -> Result<(), DiskError> {
         for number in self.archive.transact(|disk| BEGUN.keys(disk))? {
             let line = self.archive.transact(|disk| BEGUN.salvage(disk, &number))?;
-            if let Some(entry) = line.and_then(|line| serde_json::from_str(&line).ok()) {
-                audit.note(entry).await;
+            if let Some(entry) = line.and_then(|line| serde_json::from_str(&line).ok())
+                && !audit.note(entry).await
+            {
+                self.next.fetch_max(number + 1, Ordering::Relaxed);
+                continue;
             }
             self.archive.transact(|disk| BEGUN.remove(disk, &number))?;
         }
@@ -114,6 +117,8 @@ pub(crate) struct Authorization {
     number: OnceLock<u64>,
     /// Whether it was still admitted then. If so it runs to its end, and is not left half done.
     exercised: OnceLock<()>,
+    /// The change that it confirms, if it confirms one.
+    confirmed: OnceLock<String>,
     /// What it is about.
     subject: Mutex<Option<String>>,
     effect: Mutex<Option<&'static str>>,
@@ -128,7 +133,7 @@ impl Authorization {
         needs_persons: bool,
         admit: impl Fn() -> Result<(), Problem> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (number, exercised, subject, effect) = Default::default();
+        let (number, exercised, confirmed, subject, effect) = Default::default();
         Arc::new(Self {
             changes,
             entry,
@@ -137,6 +142,7 @@ impl Authorization {
             admit: Arc::new(admit),
             number,
             exercised,
+            confirmed,
             subject,
             effect,
         })
@@ -159,13 +165,24 @@ impl Authorization {
         }
     }
 
+    /// Whether it has begun a change.
+    pub fn is_exercised(&self) -> bool {
+        self.exercised.get().is_some()
+    }
+
     fn check(&self) -> Result<(), Problem> {
-        if self.exercised.get().is_some() { Ok(()) } else { (self.admit)() }
+        if self.is_exercised() { Ok(()) } else { (self.admit)() }
     }
 
     /// What the request is about, as it was last [described](describe).
     pub fn subject(&self) -> Option<String> {
-        self.subject.lock().expect("the lock is not poisoned").clone()
+        let subject = self.subject.lock().expect("the lock is not poisoned").clone();
+        self.confirmed
+            .get()
+            .cloned()
+            .into_iter()
+            .chain(subject)
+            .reduce(|all, more| all + ": " + &more)
     }
 
     /// What the request is known to have done, if anything.
@@ -180,14 +197,14 @@ impl Authorization {
 
     /// Ends a request, once it has any line that it needs in the audit log.
     pub async fn close(&self) {
-        if let Some(&number) = self.number.get().filter(|_| self.exercised.get().is_some()) {
+        if let Some(&number) = self.number.get().filter(|_| self.is_exercised()) {
             // A failed disk has stopped the node.
             drop(self.changes.write(move |disk| BEGUN.remove(disk, &number)).await);
         }
     }
 
     async fn exercise(&self) -> Result<(), Problem> {
-        if self.exercised.get().is_some() {
+        if self.is_exercised() {
             return Ok(());
         }
         self.gate.iter().try_for_each(|gate| gate.check())?;
@@ -286,6 +303,16 @@ pub(crate) fn describe(subject: impl ToString) {
             Some(subject.to_string());
     };
     CURRENT.try_with(set).unwrap_or_default();
+}
+
+/// Tells the audit log which change the present request confirms. What its handler describes follows that.
+pub(crate) fn describe_confirmed(change: String) {
+    drop(CURRENT.try_with(|authorization| authorization.confirmed.set(change)));
+}
+
+/// Whether the present request has changed anything, or may have.
+pub(crate) fn has_effect() -> bool {
+    CURRENT.try_with(|own| own.is_exercised() && own.effect().is_some()).unwrap_or_default()
 }
 
 /// Says how far the present request has got, in case it fails before it can answer.

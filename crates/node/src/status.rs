@@ -230,7 +230,7 @@ fn peer(
         door_error: link.door_error.clone(),
         tcp_bytes_per_s: link.tunnel_rate,
         rtt_ms: link.rtt.map(|rtt| rtt.as_micros() as f64 / 1000.0),
-        clock_skew_ms: link.clock_skew_ms,
+        clock_skew_ms: link.clock_skew_ms(),
         packets_sent: link.packets_sent,
         packets_lost: link.packets_lost,
         last_error: link.last_error.as_ref().map(ToString::to_string),

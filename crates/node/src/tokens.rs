@@ -210,8 +210,11 @@ pub(crate) fn holder(
         );
         return Err(Problem::new(Code::Unauthorized, cause));
     }
-    if token.holding.subject.as_deref().is_some_and(|needed| Some(needed) != subject) {
-        let shown = subject.map_or("none".into(), |subject| format!("that of {subject:?}"));
+    let is_shown =
+        |needed| subject.is_some_and(|shown| crate::ciphers::is_same_subject(needed, shown));
+    if !token.holding.subject.as_deref().is_none_or(is_shown) {
+        let shown =
+            subject.map_or("none that is valid".into(), |subject| format!("that of {subject:?}"));
         let cause = format!(
             "the token {name:?} needs its holder's client certificate, and came with {shown}; use the \
              API's port, with --client-cert"

@@ -8,7 +8,7 @@ from datetime import timedelta
 from typing import Any, Literal, TypeAlias
 from urllib.parse import quote, urlencode
 
-from ._errors import UnconfirmedError, UnsoundError
+from ._errors import UnavailableError, UnconfirmedError, UnsoundError
 from ._http import Line
 
 Json: TypeAlias = dict[str, Any]
@@ -61,6 +61,9 @@ class Control:
         Only the token of a `person` can confirm a change. With a `subject` it needs that client
         certificate too. With the `digest` of a secret that its holder has made, no secret is
         returned.
+
+        The request may still take effect after `TimeoutError`, `UnavailableError` or
+        `UnconfirmedError`. Keep the secret in the error's `token`, since no repeat returns it.
         """
         # The secret is made here, so that this call's own retries are repeats.
         secret = None if digest else f"tw1_{secrets.token_hex(32)}"
@@ -72,8 +75,8 @@ class Control:
             made = self._line.decide(
                 "POST", "/v1/tokens", request, revision=revision, timeout=timeout
             )
-        except UnconfirmedError as unconfirmed:
-            unconfirmed.token = secret
+        except (UnconfirmedError, UnavailableError, TimeoutError) as error:
+            vars(error)["token"] = secret
             raise
         return str(made["token"])
 

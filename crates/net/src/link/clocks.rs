@@ -46,13 +46,13 @@ impl Clocks {
         self.heard.push_front((now, theirs));
     }
 
-    /// How far the peer's clock is ahead of ours.
-    pub fn skew_ms(&self, now: Instant, round_trip: Duration) -> Option<i64> {
+    /// What the peer's clock shows now.
+    pub fn unix_ms(&self, now: Instant, round_trip: Duration) -> Option<i64> {
         // Its clock has run on since, and for about half a round trip while the reading travelled.
         let by_now = |(at, shown): &(Instant, i64)| {
             shown.saturating_add((now - *at + round_trip / 2).as_millis() as i64)
         };
-        Some(self.heard.iter().map(by_now).max()?.saturating_sub(unix_ms()))
+        self.heard.iter().map(by_now).max()
     }
 }
 
@@ -66,7 +66,7 @@ mod tests {
         let mut clocks = Clocks::new(now);
         minutes.map(|ahead| {
             clocks.hear(now, unix_ms() + ahead * 60_000);
-            (clocks.skew_ms(now, Duration::ZERO).unwrap() + 30_000).div_euclid(60_000)
+            (clocks.unix_ms(now, Duration::ZERO).unwrap() - unix_ms() + 30_000).div_euclid(60_000)
         })
     }
 

@@ -353,7 +353,8 @@ impl Link {
         status.path = Some(self.way.path(status.path.take()));
         status.tunnel_rate = self.way.tunnel_rate();
         status.incoming_mbit_s = self.feedback.incoming_rate.map(mbit_s);
-        status.clock_skew_ms = self.feedback.clocks.skew_ms(now, self.least_rtt());
+        status.clock =
+            self.feedback.clocks.unix_ms(now, self.least_rtt()).map(|shown| (now, shown));
         status.unreached = self.feedback.outages.theirs(now);
         let packet = self.framing.size.len + headers(&self.connection);
         status.blocked_mtu = self.framing.size.is_too_long(now).then_some(packet as u16);

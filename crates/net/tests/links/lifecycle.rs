@@ -23,7 +23,7 @@ fn simultaneous_dials_give_each_pair_one_link() {
     let status = &nodes[0].network.peers()[1];
     assert!(status.rtt.unwrap() >= Duration::from_millis(60) && status.last_error.is_none());
     assert_eq!(status.release.as_deref(), Some(env!("CARGO_PKG_VERSION")));
-    assert!(status.clock_skew_ms.unwrap().abs() < 1500, "{status:?}");
+    assert!(status.clock_skew_ms().unwrap().abs() < 1500, "{status:?}");
 }
 
 #[test]

@@ -9,12 +9,13 @@ use crate::{
     api::{AuditEntry, FORMAT},
     files,
 };
+use flate2::read::MultiGzDecoder;
 use serde::{Deserialize, Serialize};
 use std::{
-    fs::File,
-    io::{self, Write},
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Write},
     os::unix::fs::{FileExt, OpenOptionsExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 use tidewater_base::{Digest, PublicKey, Secrets, Signature};
 
@@ -72,6 +73,35 @@ impl SignedLine {
     pub fn is_signed_by(&self, keys: &[PublicKey]) -> bool {
         keys.iter().any(|key| key.has_signed(self.link.digest, &self.signature))
     }
+}
+
+pub(super) fn lines_of(
+    path: &Path,
+) -> io::Result<impl Iterator<Item = io::Result<Vec<u8>>> + use<>> {
+    let file = File::open(path)?;
+    let reader: Box<dyn BufRead> = match path.extension().is_some_and(|end| end == "gz") {
+        true => Box::new(BufReader::new(MultiGzDecoder::new(file))),
+        false => Box::new(BufReader::new(file)),
+    };
+    Ok(reader.split(b'\n'))
+}
+
+/// The folder's files whose names start with `audit`, by the number of each one's first signed line.
+pub(super) fn files_in_order(folder: &Folder) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder.path())? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        if name.starts_with("audit") && !name.starts_with(HEAD_FILE) && path.is_file() {
+            let first =
+                lines_of(&path)?.map_while(Result::ok).find_map(|line| SignedLine::parse(&line));
+            // The node writes to this one, so it can have no lines from before the chain unless it has its start.
+            let unsigned = if path == path_in(folder) { u64::MAX } else { 0 };
+            files.push((first.map_or(unsigned, |line| line.link.number), path));
+        }
+    }
+    files.sort();
+    Ok(files.into_iter().map(|(_, path)| path).collect())
 }
 
 /// The bank's keys in the roster in service and in all that lead to it, newest first.
@@ -172,7 +202,9 @@ impl Writer {
         let mut tail = vec![0; length.min(TAIL_BYTES) as usize];
         file.read_exact_at(&mut tail, length.saturating_sub(TAIL_BYTES))?;
         let mut lines = tail.rsplit(|byte| *byte == b'\n').filter_map(SignedLine::parse);
-        let logged = lines.find(|line| line.is_signed_by(&keys)).map(|line| line.link);
+        let logged =
+            lines.find(|line| line.is_signed_by(&keys)).or_else(|| self.last_rotated(&keys));
+        let logged = logged.map(|line| line.link);
         match (read_head(&self.folder, &keys), logged) {
             (Some(head), Some(logged)) if logged.number > head.number => Ok(logged),
             (Some(head), _) if head.number > 0 => Ok(head),
@@ -189,6 +221,19 @@ impl Writer {
         }
     }
 
+    /// The last line of the newest rotated file. A crash before the rotation may have left the heads behind it.
+    fn last_rotated(&self, keys: &[PublicKey]) -> Option<SignedLine> {
+        let newest = files_in_order(&self.folder)
+            .ok()?
+            .into_iter()
+            .rfind(|path| *path != path_in(&self.folder))?;
+        let lines = lines_of(&newest).ok()?.map_while(Result::ok);
+        lines
+            .filter_map(|line| SignedLine::parse(&line))
+            .last()
+            .filter(|line| line.is_signed_by(keys))
+    }
+
     /// The line is on the disk before the head names it, so that a power loss looks like no cut.
     fn write(&self, file: &mut File, last: Link, entry: AuditEntry) -> io::Result<Link> {
         let number = last.number + 1;
@@ -201,6 +246,9 @@ impl Writer {
         file.sync_data()?;
         // A copy of the node's log on another host then outlasts whatever is done to this one.
         tracing::info!(number, digest = %link.digest, "audit line");
-        write_head(&self.folder, &self.secrets, link).map(|()| link)
+        if let Err(cause) = write_head(&self.folder, &self.secrets, link) {
+            tracing::warn!(%cause, "audit.head stays behind the audit log");
+        }
+        Ok(link)
     }
 }

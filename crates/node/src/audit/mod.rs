@@ -8,6 +8,7 @@ pub use verify::verify_audit_log;
 use crate::{Folder, api::AuditEntry};
 use chain::{Writer, path_in};
 use std::{
+    collections::VecDeque,
     fs::File,
     io::{self, Read, Seek, SeekFrom},
     sync::{
@@ -20,6 +21,8 @@ use tidewater_base::Secrets;
 
 /// Anyone can send a wrong token, so only this many a minute get a line each.
 const STRANGERS_A_MINUTE: u64 = 60;
+/// The most lines that wait for room on the disk.
+const MAX_OVERDUE: usize = 10_000;
 /// How much of the log's end the API reads.
 const TAIL_BYTES: u64 = 16 << 20;
 
@@ -27,7 +30,9 @@ pub(crate) struct AuditLog {
     folder: Folder,
     writer: Mutex<Option<Writer>>,
     minute: Mutex<Minute>,
-    /// Lines that could not be written.
+    /// Lines that could not be written yet, oldest first.
+    overdue: Mutex<VecDeque<AuditEntry>>,
+    /// Lines that could not be written at once.
     pub lost: AtomicU64,
     /// Requests refused for their token.
     pub refused: AtomicU64,
@@ -49,11 +54,18 @@ impl AuditLog {
     pub fn new(folder: &Folder) -> Arc<Self> {
         let (folder, writer) = (folder.clone(), Mutex::default());
         let minute = Mutex::new(Minute::starting_now());
-        Arc::new(Self { folder, writer, minute, lost: 0.into(), refused: 0.into() })
+        Arc::new(Self {
+            folder,
+            writer,
+            minute,
+            overdue: Mutex::default(),
+            lost: 0.into(),
+            refused: 0.into(),
+        })
     }
 
-    /// Writes a line. A full disk costs the line, and not the bank's night.
-    pub async fn note(self: &Arc<Self>, mut entry: AuditEntry) {
+    /// Writes a line, and says whether that is done with. On a full disk it is written once there is room.
+    pub async fn note(self: &Arc<Self>, mut entry: AuditEntry) -> bool {
         self.refused.fetch_add(matches!(entry.status, 401 | 403).into(), Ordering::Relaxed);
         if entry.who.is_none() {
             let strangers = self.count_stranger();
@@ -62,19 +74,32 @@ impl AuditLog {
                 STRANGERS_A_MINUTE => {
                     entry.detail = Some("more in this minute are left out".into())
                 }
-                _ => return,
+                _ => return true,
             }
         }
         let audit = self.clone();
-        drop(tokio::task::spawn_blocking(move || audit.write(entry)).await);
+        tokio::task::spawn_blocking(move || audit.write(entry)).await.unwrap_or(false)
     }
 
     /// The same on this thread, for a line that no request has caused.
-    pub fn write(&self, entry: AuditEntry) {
-        if let Err(cause) = self.append(entry) {
-            self.lost.fetch_add(1, Ordering::Relaxed);
-            tracing::warn!(%cause, "a line of the audit log is lost");
+    pub fn write(&self, mut entry: AuditEntry) -> bool {
+        let mut overdue = self.overdue.lock().expect("the lock is not poisoned");
+        entry.time = format!("{:.3}", jiff::Timestamp::UNIX_EPOCH + tidewater_clock::unix());
+        let is_strangers = entry.who.is_none();
+        overdue.push_back(entry);
+        let Err(cause) = self.append(&mut overdue) else { return true };
+        self.lost.fetch_add(1, Ordering::Relaxed);
+        tracing::warn!(%cause, "a line of the audit log cannot be written");
+        if is_strangers || overdue.len() > MAX_OVERDUE {
+            overdue.pop_back();
         }
+        false
+    }
+
+    /// Writes the lines that the disk has refused, if it takes them now.
+    pub fn catch_up(&self) {
+        // The failure was logged when the line was due.
+        drop(self.append(&mut self.overdue.lock().expect("the lock is not poisoned")));
     }
 
     fn count_stranger(&self) -> u64 {
@@ -92,10 +117,16 @@ impl AuditLog {
         *self.writer.lock().expect("the lock is not poisoned") = Some(writer);
     }
 
-    fn append(&self, mut entry: AuditEntry) -> io::Result<()> {
+    fn append(&self, lines: &mut VecDeque<AuditEntry>) -> io::Result<()> {
         let mut writer = self.writer.lock().expect("the lock is not poisoned");
-        entry.time = format!("{:.3}", jiff::Timestamp::UNIX_EPOCH + tidewater_clock::unix());
-        writer.as_mut().ok_or(io::Error::other("the node has no key yet"))?.append(entry)
+        while let Some(entry) = lines.front() {
+            writer
+                .as_mut()
+                .ok_or(io::Error::other("the node has no key yet"))?
+                .append(entry.clone())?;
+            lines.pop_front();
+        }
+        Ok(())
     }
 
     /// The newest lines, oldest first.

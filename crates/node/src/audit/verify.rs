@@ -1,17 +1,11 @@
 //! Checks the audit log against its [chain](super::chain), across its rotated files.
 
 use super::chain::{
-    EARLIER_LINES, HEAD_FILE, HEAD_LOST, Link, SignedLine, own_keys, path_in, read_head,
+    EARLIER_LINES, HEAD_LOST, Link, SignedLine, files_in_order, lines_of, own_keys, read_head,
 };
 use crate::{Error, Folder, api::AuditCheck};
-use flate2::read::MultiGzDecoder;
 use serde::de::IgnoredAny;
-use std::{
-    collections::BTreeMap,
-    fs::{self, File},
-    io::{self, BufRead, BufReader},
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, io, path::Path};
 use tidewater_base::{Digest, PublicKey};
 
 /// The most faults that are listed.
@@ -42,37 +36,12 @@ pub fn verify_audit_log(
     Ok(AuditCheck { last_line, digest, ..walk.found })
 }
 
-fn lines_of(path: &Path) -> io::Result<impl Iterator<Item = io::Result<Vec<u8>>> + use<>> {
-    let file = File::open(path)?;
-    let reader: Box<dyn BufRead> = match path.extension().is_some_and(|end| end == "gz") {
-        true => Box::new(BufReader::new(MultiGzDecoder::new(file))),
-        false => Box::new(BufReader::new(file)),
-    };
-    Ok(reader.split(b'\n'))
-}
-
-/// The folder's files whose names start with `audit`, by the number of each one's first signed line.
-fn files_in_order(folder: &Folder) -> io::Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(folder.path())? {
-        let path = entry?.path();
-        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        if name.starts_with("audit") && !name.starts_with(HEAD_FILE) && path.is_file() {
-            let first =
-                lines_of(&path)?.map_while(Result::ok).find_map(|line| SignedLine::parse(&line));
-            // The node writes to this one, so it can have no lines from before the chain unless it has its start.
-            let unsigned = if path == path_in(folder) { u64::MAX } else { 0 };
-            files.push((first.map_or(unsigned, |line| line.link.number), path));
-        }
-    }
-    files.sort();
-    Ok(files.into_iter().map(|(_, path)| path).collect())
-}
-
 /// Whether a line is what a full disk or a power loss leaves of one.
 fn is_torn(line: &[u8]) -> bool {
-    let written = line.split(|byte| *byte == 0).next().unwrap_or_default();
-    serde_json::from_slice::<IgnoredAny>(written).is_err_and(|cause| cause.is_eof())
+    let mut pieces =
+        line.split(|byte| *byte == 0).map(serde_json::from_slice::<BTreeMap<String, IgnoredAny>>);
+    pieces.next().is_some_and(|start| start.is_err_and(|cause| cause.is_eof()))
+        && pieces.all(|rest| rest.is_err())
 }
 
 struct Walk {
@@ -97,20 +66,29 @@ impl Walk {
     fn read(&mut self, path: &Path) -> io::Result<()> {
         let name = path.file_name().unwrap_or_default().display();
         let (mut earlier, mut last_in_file) = (Digest::hasher(EARLIER_LINES), None);
+        // The lines at its start that have no signature, unless the chain's first line vouches for them.
+        let mut unsigned = 0;
         for (bytes, row) in lines_of(path)?.zip(1..) {
             let bytes = bytes?;
             let fault = match SignedLine::parse(&bytes) {
-                Some(signed) if signed.link.number < self.from => None,
                 Some(signed) if !signed.is_signed_by(&self.keys) => {
                     Some("it was changed, or this bank's node did not write it".into())
                 }
                 Some(signed) => {
-                    let before = last_in_file.replace(signed.link.number);
-                    self.follow(&signed, before, Digest(earlier.finalize().into()))
+                    let (number, before) =
+                        (signed.link.number, last_in_file.replace(signed.link.number));
+                    let earlier = Digest(earlier.finalize().into());
+                    if number == 1 && signed.line.previous == earlier {
+                        self.found.unsigned_lines += std::mem::take(&mut unsigned);
+                    }
+                    match number < self.from && before.is_none_or(|before| before < number) {
+                        true => None,
+                        false => self.follow(&signed, before, earlier),
+                    }
                 }
-                None if self.digests.is_empty() => {
+                None if last_in_file.is_none() => {
                     earlier.update(&bytes).update(b"\n");
-                    self.found.unsigned_lines += 1;
+                    unsigned += u64::from(!is_torn(&bytes));
                     None
                 }
                 None => (!is_torn(&bytes))
@@ -119,6 +97,12 @@ impl Walk {
             if let Some(fault) = fault {
                 self.fault(format!("{name}, line {row}: {fault}"));
             }
+        }
+        if unsigned > 0 {
+            self.fault(format!(
+                "{name}: its first {unsigned} lines have no signature, and no signed line vouches for them. \
+                 If the file is from before version 0.6.0, move it out of the folder"
+            ));
         }
         Ok(())
     }
@@ -183,7 +167,11 @@ impl Walk {
 mod tests {
     use super::{super::chain::Writer, *};
     use crate::{Config, api::AuditEntry};
-    use std::io::Write;
+    use std::{
+        fs::{self, File},
+        io::Write,
+        path::PathBuf,
+    };
     use tidewater_base::Roster;
 
     const OLD: &str = "{\"time\":\"then\",\"who\":\"owner\",\"from\":null,\"request\":\"POST /v1/tokens\",\"status\":200,\"detail\":null}\n";
@@ -263,6 +251,46 @@ mod tests {
                 log.assert_faulty(&format!("edit {kind} of {name}, row {row}"));
             }
         }
+    }
+
+    #[test]
+    fn no_line_passes_for_its_low_number_a_zero_byte_or_a_file_of_its_own() {
+        for (from, row) in [(1, 1), (4, 0), (5, 2)] {
+            let log = Log::new();
+            log.edit("audit.log", |lines| {
+                lines.insert(row, lines[0].replace("\"number\":4", "\"number\":0"))
+            });
+            assert!(!verify_audit_log(&log.folder, from, None).unwrap().faults.is_empty());
+        }
+        let log = Log::new();
+        log.edit("audit.log", |lines| lines.insert(1, format!("\0{OLD}")));
+        log.assert_faulty("a zero byte");
+        let log = Log::new();
+        fs::write(log.path("audit.log.9"), OLD).unwrap();
+        log.assert_faulty("a further file");
+    }
+
+    #[test]
+    fn a_log_that_is_stripped_of_its_signatures_and_heads_does_not_pass() {
+        let log = Log::new();
+        for name in ["audit.log.1", "audit.head", "data/audit.head"] {
+            fs::remove_file(log.path(name)).unwrap();
+        }
+        fs::write(log.path("audit.log"), OLD).unwrap();
+        assert!(!log.check().faults.is_empty());
+    }
+
+    #[test]
+    fn a_rotation_after_a_crash_looks_like_no_tampering() {
+        let log = Log::new();
+        let heads = ["audit.head", "data/audit.head"].map(|name| log.path(name));
+        let old_head = fs::read(&heads[0]).unwrap();
+        log.write(2);
+        heads.iter().for_each(|path| fs::write(path, &old_head).unwrap());
+        fs::rename(log.path("audit.log"), log.path("audit.log.0")).unwrap();
+        log.write(1);
+        let found = log.check();
+        assert_eq!((found.faults, found.last_line), (vec![], 9));
     }
 
     #[test]

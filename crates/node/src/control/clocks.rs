@@ -5,10 +5,10 @@ use crate::{
     schedule::agreed_unix_ms,
 };
 
-/// The earlier and the later of this node's time and its peers', in seconds since the Unix epoch. A term
-/// starts at the earlier and ends by the later, so that setting this host's clock lengthens none.
+/// The time at which a term starts now, and that by which it ends, in seconds since the Unix epoch. The first is the
+/// peers', and the second the later of theirs and this node's, so that setting this host's clock lengthens no term.
 pub(crate) fn clocks_s(view: &NodeView) -> [u64; 2] {
     let own = unix_ms();
     let agreed = agreed_unix_ms(view).unwrap_or(own);
-    [own.min(agreed) / 1000, own.max(agreed) / 1000]
+    [agreed / 1000, own.max(agreed) / 1000]
 }

@@ -1,10 +1,13 @@
 //! Ends the tokens whose time is over.
 //!
-//! An expiry that the node has once seen becomes an ending in the ledger, as a revocation does. So neither a clock
-//! that is set back nor a restore revives the token.
+//! An expiry on which t+1 clocks agree becomes an ending in the ledger, as a revocation does. So neither a clock
+//! that is set back nor a restore revives the token. This host's clock alone may be wrong, and only suspends it.
 
-use super::clocks::clocks_s;
-use crate::{api::Problem, hub::Hub};
+use crate::{
+    api::Problem,
+    hub::{Hub, unix_ms},
+    schedule::agreed_unix_ms,
+};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::MutexGuard, time::Duration};
 use tidewater_base::Revision;
@@ -30,12 +33,13 @@ fn seen(hub: &Hub) -> MutexGuard<'_, BTreeMap<(String, Revision), bool>> {
 impl Expiry {
     /// Whether the token of this name has expired. Call [`save_seen`] before anyone is told that it has.
     pub fn has_passed(self, hub: &Hub, name: &str) -> bool {
-        let [_, now_s] = clocks_s(&hub.view());
+        let is_over = |now_ms: u64| self.unix_s <= now_ms / 1000;
+        let is_agreed = agreed_unix_ms(&hub.view()).is_some_and(is_over);
         let (mut all, token) = (seen(hub), (name.to_owned(), self.revision));
-        if self.unix_s <= now_s {
+        if is_agreed {
             all.entry(token.clone()).or_default();
         }
-        all.contains_key(&token)
+        all.contains_key(&token) || is_over(unix_ms())
     }
 }
 

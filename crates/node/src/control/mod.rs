@@ -29,14 +29,18 @@ use std::{sync::Arc, time::Duration};
 /// How often the node looks for what has expired.
 const PERIOD: Duration = Duration::from_secs(1);
 
-/// Ends the tokens and the waiting changes whose time is over, and logs new warnings, for as long as the node runs.
+/// Ends the tokens and the waiting changes whose time is over, and writes what the logs lack, for as long as the node runs.
 pub(crate) async fn keep(hub: Arc<Hub>) {
     let mut logged = Default::default();
     loop {
         awaiting::log_warnings(&hub.view(), &mut logged);
         // Listing the tokens finds those that have expired unused. A file that cannot be read admits none.
         let own = hub.clone();
-        drop(blocking(move || tokens::list(&own)).await);
+        let sweep = move || {
+            own.audit.catch_up();
+            tokens::list(&own)
+        };
+        drop(blocking(sweep).await);
         expiry::save_seen(&hub).await;
         persons::drop_lapsed(&hub).await;
         tokio::time::sleep(PERIOD).await;

@@ -70,6 +70,10 @@ impl Waiting {
         self.confirmed_by.iter().chain([&self.asked_by]).filter_map(Voice::identity).collect()
     }
 
+    fn is_confirmed(&self) -> bool {
+        self.is_begun || self.is_done
+    }
+
     /// How many more persons it needs.
     fn lacks(&self, hub: &Hub) -> usize {
         hub.config.policy.persons_needed().saturating_sub(self.persons().len())
@@ -77,7 +81,7 @@ impl Waiting {
 
     fn shown(self, hub: &Hub) -> Confirmation {
         Confirmation {
-            lacks: if self.is_done { 0 } else { self.lacks(hub) },
+            lacks: if self.is_confirmed() { 0 } else { self.lacks(hub) },
             digest: self.digest,
             summary: self.summary,
             details: self.details,
@@ -124,11 +128,11 @@ pub(crate) async fn agree(
     let _turn = hub.confirming.lock().await;
     let mut all = standing(hub).await?;
     let earlier = all.extract_if(.., |other| other.digest == digest).next();
-    if earlier.as_ref().is_some_and(|earlier| earlier.is_done && earlier.is_repeatable) {
+    if earlier.as_ref().is_some_and(|earlier| earlier.is_confirmed() && earlier.is_repeatable) {
         gate.open();
         return Ok(());
     }
-    if all.iter().filter(|other| !other.is_done && other.asked_by == asked_by).count()
+    if all.iter().filter(|other| !other.is_confirmed() && other.asked_by == asked_by).count()
         >= MAX_WAITING
     {
         let cause = format!(
@@ -138,7 +142,7 @@ pub(crate) async fn agree(
         return Err(Problem::new(Code::Conflict, cause));
     }
     let [now_s, _] = clocks_s(&hub.view());
-    let (confirmed_by, lapses_unix_s) = match earlier.filter(|earlier| !earlier.is_done) {
+    let (confirmed_by, lapses_unix_s) = match earlier.filter(|earlier| !earlier.is_confirmed()) {
         Some(earlier) => (earlier.confirmed_by, earlier.lapses_unix_s),
         None => (Vec::new(), now_s + LIFETIME_S),
     };
@@ -155,6 +159,7 @@ pub(crate) async fn agree(
         confirmed_by,
         lapses_unix_s,
         is_repeatable,
+        is_begun: false,
         is_done: false,
     };
     let (refusal, folder) = (waiting.refusal(hub), hub.folder.clone());
@@ -200,7 +205,7 @@ async fn find(hub: &Arc<Hub>, digest: Digest) -> Result<Waiting, Problem> {
 /// The changes that wait, oldest first.
 pub(crate) async fn list(hub: &Arc<Hub>) -> Result<Vec<Confirmation>, Problem> {
     let _turn = hub.confirming.lock().await;
-    let undone = standing(hub).await?.into_iter().filter(|waiting| !waiting.is_done);
+    let undone = standing(hub).await?.into_iter().filter(|waiting| !waiting.is_confirmed());
     Ok(undone.map(|waiting| waiting.shown(hub)).collect())
 }
 
@@ -214,8 +219,10 @@ pub(crate) async fn show(hub: &Arc<Hub>, digest: Digest) -> Result<Confirmation,
 pub(crate) async fn reject(hub: &Arc<Hub>, digest: Digest) -> Result<(), Problem> {
     let _turn = hub.confirming.lock().await;
     let (waiting, folder) = (find(hub, digest).await?, hub.folder.clone());
-    if waiting.is_done {
-        return Err(Problem::new(Code::Closed, "that change is confirmed and done already"));
+    if waiting.is_confirmed() {
+        let cause = "that change is confirmed already, and may have taken effect; end it as any other, \
+                     such as with `cancel`, `schedule clear` or `token revoke`";
+        return Err(Problem::new(Code::Closed, cause));
     }
     authorization::describe(&waiting.summary);
     authorization::exercise().await?;
@@ -235,7 +242,8 @@ pub(crate) async fn confirm(
     let Waiting { summary, asked_by, .. } = &waiting;
     let subject =
         format!("{summary}, as {} asked", asked_by.person.as_ref().unwrap_or(&asked_by.name));
-    authorization::describe(&subject);
+    authorization::describe_confirmed(subject);
+    let before = waiting.clone();
     add_voice(hub, &mut waiting, Voice::of(&holder))?;
     if waiting.is_done && !waiting.is_repeatable {
         return Ok(waiting.shown(hub));
@@ -246,24 +254,26 @@ pub(crate) async fn confirm(
         authorization::note("it is confirmed, and waits for more persons");
         return Err(refusal);
     }
-    let saved = waiting.clone();
-    let body = blocking(move || saved.body(&folder)).await?.into();
+    // It is marked first, so that no crash, timeout or rejection finds it waiting once it has taken effect.
+    let begun = Waiting { is_begun: true, ..before.clone() };
+    let body =
+        blocking(move || begun.save(&folder).and_then(|()| begun.body(&folder))).await?.into();
     drop(turn);
 
-    // The last word is saved only with its effect, or the one who asked could later use it alone.
     gate.confirming.get_or_init(|| (digest, waiting.asked_by.clone()));
     let (method, target) = (waiting.method.clone(), waiting.target.clone());
-    let outcome = match run(SavedRequest { method, target, body }).await {
-        Err(refusal) if !gate.has_taken_effect() => return Err(refusal),
-        outcome => outcome,
-    };
-    gate.check()?;
-    authorization::describe(subject);
-    waiting.is_done = true;
+    let outcome = run(SavedRequest { method, target, body }).await;
+    let outcome = outcome.and_then(|()| gate.check());
+    waiting.is_done = outcome.is_ok() || gate.has_taken_effect();
+    if !waiting.is_done && authorization::has_effect() {
+        return outcome.map(|()| waiting.shown(hub));
+    }
+    // The last word is kept only with its effect, or the one who asked could later use it alone.
     let _turn = hub.confirming.lock().await;
-    let (done, folder) = (waiting.clone(), hub.folder.clone());
-    if let Err(cause) = blocking(move || done.save(&folder)).await {
-        tracing::warn!(%cause, "a change that is done is still listed as waiting");
+    let (kept, folder) =
+        (if waiting.is_done { waiting.clone() } else { before }, hub.folder.clone());
+    if let Err(cause) = blocking(move || kept.save(&folder)).await {
+        tracing::warn!(%cause, "the outcome of a confirmed change could not be saved");
     }
     outcome.map(|()| waiting.shown(hub))
 }

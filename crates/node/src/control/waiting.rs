@@ -41,6 +41,9 @@ pub(super) struct Waiting {
     pub lapses_unix_s: u64,
     /// Whether it is safe to carry out twice.
     pub is_repeatable: bool,
+    /// Whether its last confirmation has been given, and it may have taken effect.
+    #[serde(default)]
+    pub is_begun: bool,
     pub is_done: bool,
 }
 

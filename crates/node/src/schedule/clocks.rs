@@ -3,12 +3,6 @@
 use crate::hub::{NodeView, unix_ms};
 use tidewater_protocol::TOLERATED_SKEW_MS;
 
-/// How far each linked peer's clock is ahead of this one, and t.
-fn skews_ms(view: &NodeView) -> Option<(Vec<i64>, usize)> {
-    let service = view.service.as_ref()?;
-    Some((service.clock_skews_ms(), service.identity.committee().t()))
-}
-
 /// This node's time, unless fewer than t peers agree with it and t+1 agree on another.
 pub(super) fn common_unix_ms(view: &NodeView) -> u64 {
     agreed_unix_ms(view).unwrap_or_else(unix_ms)
@@ -16,9 +10,11 @@ pub(super) fn common_unix_ms(view: &NodeView) -> u64 {
 
 /// A time on which t+1 clocks agree, and so a right one. It is this node's if it can be.
 pub(crate) fn agreed_unix_ms(view: &NodeView) -> Option<u64> {
-    let (mut skews, t) = skews_ms(view)?;
-    skews.insert(0, 0);
+    let service = view.service.as_ref()?;
+    let theirs =
+        service.network.peers().into_iter().filter_map(|peer| peer.unix_ms()?.try_into().ok());
+    let times = Vec::from_iter([unix_ms()].into_iter().chain(theirs));
     let alike =
-        |one: &i64| skews.iter().filter(|it| it.abs_diff(*one) <= TOLERATED_SKEW_MS).count();
-    Some(unix_ms().saturating_add_signed(skews.iter().copied().find(|it| alike(it) > t)?))
+        |one: &u64| times.iter().filter(|it| it.abs_diff(*one) <= TOLERATED_SKEW_MS).count();
+    times.iter().copied().find(|it| alike(it) > service.identity.committee().t())
 }

@@ -2,12 +2,12 @@
 
 use super::wire::{LedgerWait, Meant, Numbered, parse};
 use crate::{
-    accept::Caller,
+    accept::{Caller, Shown},
     api::MIN_TOKEN,
     api::*,
     authorization::{self, Authorization, TokenHolder},
     control::{changes, expiry},
-    hub::{Hub, blocking, parsing},
+    hub::{Hub, blocking, parsing, unix_ms},
     names::is_plain_name,
     tokens::{self, OWNER, RESERVED, TokenNews},
 };
@@ -117,14 +117,20 @@ fn identify(
     hub: &Hub,
     is_owner: bool,
     offered: Option<&HeaderValue>,
-    subject: Option<&str>,
+    certificate: Option<&Shown>,
 ) -> Result<TokenHolder, Problem> {
     if is_owner && offered.is_none() {
         return Ok(TokenHolder::Owner);
     }
     let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
     let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    tokens::holder(hub, offered.map(|(_, token)| token.trim_start()), subject)
+    // A connection, or a TLS session that is resumed, can outlast its certificate.
+    let valid = certificate.filter(|shown| unix_ms() / 1000 <= shown.expires_unix_s);
+    tokens::holder(
+        hub,
+        offered.map(|(_, token)| token.trim_start()),
+        valid.map(|shown| &*shown.subject),
+    )
 }
 
 /// Refuses a stranger before the body is read, and notes what others do.
@@ -134,12 +140,12 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let route = request.extensions().get().map_or("", MatchedPath::as_str).to_owned();
     let offered = request.headers().get(header::AUTHORIZATION).cloned();
     let is_owner = caller.is_some_and(|caller| caller.is_owner);
-    let subject = caller.and_then(|caller| caller.subject.clone());
-    let mut holder = identify(&hub, is_owner, offered.as_ref(), subject.as_deref());
+    let shown = caller.and_then(|caller| caller.certificate.clone());
+    let mut holder = identify(&hub, is_owner, offered.as_ref(), shown.as_ref());
     if matches!(holder, Ok(TokenHolder::Unconfirmed(_))) && needs(&method, &route).is_some() {
         tokens::await_first(&hub).await;
         tokens::await_witnesses(&hub).await;
-        holder = identify(&hub, is_owner, offered.as_ref(), subject.as_deref());
+        holder = identify(&hub, is_owner, offered.as_ref(), shown.as_ref());
     }
     if holder.is_err() {
         expiry::save_seen(&hub).await;
@@ -187,7 +193,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
         Authorization::new(hub.changes.clone(), entry.clone(), holder.ok(), is_gated, move || {
             admit(
                 &own,
-                &identify(&own, is_owner, offered.as_ref(), subject.as_deref())?,
+                &identify(&own, is_owner, offered.as_ref(), shown.as_ref())?,
                 &method,
                 &route,
             )
@@ -204,7 +210,14 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
         if (is_audited || is_refused || effect.is_some()) && !is_void {
             entry.status = status.as_u16();
             entry.detail = if status.is_success() { authorization.subject() } else { effect };
-            hub.audit.note(entry).await;
+            // A change keeps its note on the disk until it has a line. Anything else is not answered without one.
+            if !hub.audit.note(entry).await {
+                let cause = "this node cannot write its audit log, and its own log says why";
+                return match status.is_success() && !authorization.is_exercised() {
+                    true => Problem::new(Code::Unavailable, cause).into_response(),
+                    false => response,
+                };
+            }
         }
         authorization.close().await;
         response
@@ -298,7 +311,9 @@ fn check_holding(hub: &Hub, request: &TokenRequest) -> Result<(), Problem> {
     } else if subject.is_some() && hub.config.policy.client_ca.is_none() {
         "a token can need a certificate only once [policy] in node.toml has `client_ca`"
     } else if subject.as_ref().is_some_and(|subject| {
-        !subject.contains('=') || subject.len() > 1024 || subject.contains(char::is_control)
+        subject.len() > 1024
+            || subject.contains(char::is_control)
+            || !crate::ciphers::is_same_subject(subject, subject)
     }) {
         "give the certificate's subject as `openssl x509 -noout -subject -nameopt RFC2253,-esc_msb` prints it, as in CN=Anna,O=Alder"
     } else {

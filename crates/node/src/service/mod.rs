@@ -141,7 +141,7 @@ impl Service {
 
     /// How far each linked peer's clock is ahead of this node's.
     pub fn clock_skews_ms(&self) -> Vec<i64> {
-        self.network.peers().into_iter().filter_map(|peer| peer.clock_skew_ms).collect()
+        self.network.peers().into_iter().filter_map(|peer| peer.clock_skew_ms()).collect()
     }
 
     /// Whether t+1 peers' clocks, and so an honest one, agree with this node's.

@@ -1,0 +1,11 @@
+# A request that had taken effect could be rejected
+
+**Found by** a tester of 0.6.0, which was a model, on real processes.
+
+**How it showed.** A confirmation timed out while no quorum ran. The request stayed listed, and `--reject` exited 0, but the approval stood and opened the night.
+
+**Cause.** A request was marked only after its handler had succeeded.
+
+**Fix.** It is marked before the last confirmation runs, and the mark is taken off only after a refusal that changed nothing. A marked request is not listed, and cannot be rejected. It is not yet done, so `confirm` can be repeated until the ledger has it.
+
+**Tests.** `test_a_confirmation_that_timed_out_cannot_be_rejected`, which fails on 0.6.0.
