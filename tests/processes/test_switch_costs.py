@@ -6,12 +6,12 @@ import shutil
 import time
 
 import pytest
-from clock import Clock
+from clock import Clock, before_noon
 from codes import UNSOUND
-from consortium import LAYOUT, PATIENCE, Consortium, Node, order, soon, utc
+from consortium import LAYOUT, PATIENCE, Consortium, Node, order, soon, start, utc
 from expected import expect, known_issue
 from releases import NEXT, OWN, Package, approve, is_outdated, logs, stage, switch_to, wait
-from steps import HOUR, await_caught_up, everyone, rows
+from steps import HOUR, await_caught_up, everyone, paused, rows
 from test_damage import QUERY
 from test_small_disks import disk_for
 from test_staging_readiness import found_on_the_last_release
@@ -101,18 +101,58 @@ def test_a_clock_that_is_ahead_begins_no_test_run(
     assert dogwood.json("status")["readiness"] != "upgrading"
 
 
+def test_a_node_that_comes_to_the_time_last_joins_the_test_run(
+    consortium: Consortium, package: Package
+) -> None:
+    """It then has no peer left whose clock could agree with its own."""
+    *others, dogwood = nodes = consortium.found()
+    package.install(NEXT)
+    stage(nodes)
+    approve(nodes, "--test-only")
+    assert soon(lambda: len(dogwood.json("upgrade", "status")["approval"]["approved_by"]) == 4, 60)
+    with paused(dogwood):
+        for node in others:
+            logs(node, "the test run begins")
+    wait(nodes)
+
+
+def test_a_node_that_is_back_after_the_others_test_run_makes_none_alone(
+    consortium: Consortium, package: Package
+) -> None:
+    """The others say that they have passed only after a second check, which takes a while."""
+    *others, dogwood = nodes = consortium.found()
+    slow = consortium.root / "slow"
+    probe = f'[ "$5" = {dogwood.folder} ] || while [ -e {slow} ]; do sleep 0.1; done'
+    package.wrap(NEXT, probe=f'{probe}; exec $real "$@"')
+    stage(nodes)
+    dogwood.kill()
+    slow.touch()
+    approve(others, "--need", 3)
+    for node in others:
+        logs(node, "the test run is over")
+    start([dogwood])
+    assert not soon(lambda: "the test run begins" in dogwood.log.read_text(), 10)
+    slow.unlink()
+    wait(nodes)
+
+
 def switch_beside_a_dead_bank(
-    consortium: Consortium, nodes: list[Node], release: int, seconds: int
+    consortium: Consortium,
+    nodes: list[Node],
+    release: int,
+    seconds: int,
+    clock: tuple[Clock, float],
 ) -> bool:
     """The dead bank lacks its shares of a series' kept night."""
-    live, cutoff = nodes[:3], time.time() + HOUR
+    live, cutoff = nodes[:3], clock[1]
     everyone(nodes, *order("night", cutoff, 120), *consortium.clearing, "--keep", "7d")
     nodes[3].kill()
     everyone(live, "watch", night := utc("night-%F", cutoff), "--until", "open")
     consortium.file(night, live)
-    consortium.finish(night, live)
+    clock[0].set(cutoff + 1, live)
+    everyone(live, "result", night, "--wait")
     stage(live, release)
-    approve(live, "--need", 3, "--force", release=release)
+    approve(live, "--need", 3, "--force", release=release, ago=time.time() - cutoff)
     for node in live:
         logs(node, "the test run is over")
     return live[0].run("upgrade", "wait", release, "--timeout", seconds).returncode == 0
@@ -120,11 +160,12 @@ def switch_beside_a_dead_bank(
 
 @pytest.mark.long
 def test_a_quorum_switches_to_the_next_release_beside_a_bank_that_lacks_a_kept_night(
-    consortium: Consortium, package: Package
+    consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    clock = before_noon(monkeypatch, consortium.root)
     alder, birch, cedar, dogwood = nodes = consortium.found()
     package.install(NEXT)
-    assert switch_beside_a_dead_bank(consortium, nodes, NEXT, PATIENCE - 10)
+    assert switch_beside_a_dead_bank(consortium, nodes, NEXT, PATIENCE - 10, clock)
     dogwood.start()
     assert is_outdated(dogwood)
     stage([dogwood])
@@ -139,9 +180,10 @@ def test_a_quorum_switches_to_the_next_release_beside_a_bank_that_lacks_a_kept_n
 
 @known_issue("203: the switch from release 6 waits for every member's shares of each kept night")
 def test_a_quorum_switches_to_this_release_beside_a_bank_that_lacks_a_kept_night(
-    consortium: Consortium, package: Package
+    consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    clock = before_noon(monkeypatch, consortium.root)
     nodes = found_on_the_last_release(consortium, package)
-    has_switched = switch_beside_a_dead_bank(consortium, nodes, OWN, 10)
+    has_switched = switch_beside_a_dead_bank(consortium, nodes, OWN, 10, clock)
     assert has_switched or "Not every member holds" in nodes[0].ok("upgrade", "status")
     expect(has_switched, "the dead bank holds up the switch")

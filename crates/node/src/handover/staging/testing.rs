@@ -8,7 +8,7 @@ use super::{
 use crate::{
     Error, Folder,
     folder::release,
-    hub::{Hub, NodeView},
+    hub::{Hub, NodeView, unix_ms},
     schedule::agreed_unix_ms,
     service::{Service, names},
 };
@@ -35,6 +35,9 @@ const TESTED: Table<(), (Digest, Finding)> = Table::public("test-run", 1);
 /// A node serves on for this long once it is called. Those that stop first would otherwise take the
 /// quorum from peers that have yet to see the last approval.
 const LINGER: Duration = Duration::from_secs(5);
+/// The same for a node that has started after the time, unless a peer leaves. The others may have had their run, and
+/// be checking their archives before they say so.
+const LATE_LINGER: Duration = Duration::from_secs(60);
 const LONGEST_S: u64 = 10 * 60;
 /// A run that began late ends this long after its time, so that the ledger can choose before the approvals lapse.
 pub(super) const LAST_END_S: u64 = PATIENCE_S - 5 * 60;
@@ -49,12 +52,26 @@ pub(crate) struct Tester {
     ungated: Option<Manifest>,
     /// The approval that calls this node, and since when.
     called: Option<(Digest, Instant)>,
+    /// Whether the time of a run had come when this node first caught up with the ledger.
+    is_late: Option<bool>,
+    /// The most peers that were linked at once since it was called.
+    most_linked: usize,
+    /// The last time on which enough clocks agreed, and when that was.
+    agreed: Option<(u64, Instant)>,
 }
 
 impl Tester {
     pub fn load(hub: &Hub) -> Result<Self, Error> {
         let tested = hub.archive.transact(|disk| TESTED.get(disk, &()))?;
-        Ok(Self { tested, is_told: false, ungated: None, called: None })
+        Ok(Self {
+            tested,
+            is_told: false,
+            ungated: None,
+            called: None,
+            is_late: None,
+            most_linked: 0,
+            agreed: None,
+        })
     }
 
     /// Whether the owner has staged exactly this release, and its binary is still the one that was checked.
@@ -78,6 +95,13 @@ impl Tester {
         (!awaits_check).then_some((approval, Finding::Interrupted))
     }
 
+    /// The time by t+1 clocks, since a run that one clock begins alone has failed for good. It runs on once the first
+    /// peers have left for theirs.
+    fn now_ms(&mut self, view: &NodeView) -> u64 {
+        self.agreed = agreed_unix_ms(view).map(|ms| (ms, Instant::now())).or(self.agreed);
+        self.agreed.map_or_else(unix_ms, |(ms, at)| ms + at.elapsed().as_millis() as u64)
+    }
+
     /// Tells the engine whether the gate applies and how the last run went, and returns the next once it is due.
     pub async fn advance(
         &mut self,
@@ -98,19 +122,26 @@ impl Tester {
         }
         let upgrades = &view.engine.upgrades;
         let called = self.called.take();
-        let progress = upgrades.progress.as_ref().filter(|progress| progress.is_called)?;
+        let Some(progress) = upgrades.progress.as_ref().filter(|progress| progress.is_called)
+        else {
+            (self.is_late, self.most_linked) = (Some(false), 0);
+            return None;
+        };
         let (approval, at, to) =
             (progress.run.change.digest(), progress.run.change.at?, progress.terms.to);
         let called = called.filter(|(by, _)| *by == approval).unwrap_or((approval, Instant::now()));
         let (_, since) = *self.called.insert(called);
-        // A run that one clock begins alone has failed for good.
-        let now = agreed_unix_ms(view)? / 1000;
+        let now = self.now_ms(view) / 1000;
         let seconds = at.saturating_add(LAST_END_S).saturating_sub(now).min(LONGEST_S);
+        let linked = service.network.peers().iter().filter(|peer| peer.up).count();
+        self.most_linked = self.most_linked.max(linked);
+        let is_late = *self.is_late.get_or_insert(now >= at);
+        let linger = if is_late && linked == self.most_linked { LATE_LINGER } else { LINGER };
         let is_new = self.tested.is_none_or(|(last, _)| last != approval);
         if !is_new
             || now < at
             || seconds == 0
-            || since.elapsed() < LINGER
+            || since.elapsed() < linger
             || !Self::may_run(view, to)
         {
             return None;
