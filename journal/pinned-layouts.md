@@ -1,5 +1,7 @@
 # A layout pins its sample's shape
 
+Since 0.6.1, columns and sheets are pinned by their [lasting names](lasting-names.md).
+
 ## Problem
 
 The nightly reader worked out each export's shape anew. Three kinds of ordinary file gave wrong figures in 0.5.0: [subtotals](subtotals.md), columns in

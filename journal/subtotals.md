@@ -1,5 +1,7 @@
 # A subtotal is known by its digits, and weighed against chance
 
+Since 0.6.1, [ids no longer excuse a sum after every desk](bugs/subtotals-with-ids-or-the-opposite-side.md), and [lists of secret names are searched too](guards-for-secret-keys.md).
+
 ## Problem
 
 Version 0.5.0 certified 13,534.10 where 6,767.05 was right, because each desk ended in a row called `Result`. It compared only a cell's first or last row with

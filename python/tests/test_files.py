@@ -17,7 +17,7 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
-from tidewater import Client, InvalidError
+from tidewater import CatalogueWarning, Client, InvalidError
 
 CATALOGUE = "cell,group,limit\na,g,1\nb,g,1\n1.1,g,1\n"
 
@@ -374,3 +374,29 @@ def test_bytes_that_are_all_ascii_are_left_to_a_layouts_encoding(
     assert node.check("files", *parts, layout=layout)[0].net == 12
     with pytest.raises(InvalidError, match="more than 2 decimal places"):
         node.check("files", "cell,amount\na,5.0001\n".encode("utf-16-le"), layout=layout)
+
+
+def test_a_frames_key_that_its_type_respells_is_refused(node: Client, tmp_path: Path) -> None:
+    program = tmp_path / "keys.tw"
+    program.write_text(
+        "axis party secret 2\ninput amount[party]: integer in 0 .. 9\n"
+        "private output parties.holders[bank, party]: integer = matched(1, party)\n"
+    )
+    with pytest.warns(CatalogueWarning):
+        node.approve("keys", program=program, allow_unaggregated=True)
+    long = io.BytesIO()
+    polars.DataFrame({"party": [65], "amount": [1]}).cast({"party": polars.Int128}).write_parquet(
+        long
+    )
+    day = datetime(2030, 1, 15, tzinfo=ZoneInfo("Asia/Tokyo"))
+    books: list[tuple[Any, str]] = [
+        (pandas.DataFrame({"party": [2030.10], "amount": [1]}), "float"),
+        ([("party", "amount"), (2030.10, 1)], "float"),
+        (pandas.DataFrame({"party": [day], "amount": [1]}), "date or a time"),
+        (polars.DataFrame({"party": [day], "amount": [1]}), "date or a time"),
+        (long.getvalue(), "garbled"),
+    ]
+    for book, cause in books:
+        with pytest.raises(InvalidError, match=cause):
+            node.check("keys", book)
+    assert node.check("keys", pandas.DataFrame({"party": [2030.0], "amount": [1]}))[0].rows == 1

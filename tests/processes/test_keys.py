@@ -61,7 +61,8 @@ def test_a_bank_and_a_reader_label_their_rows_and_no_node_keeps_a_key(
     # The result outlasts the roster whose fingerprint is in its keys' numbers.
     consortium.rotate(nodes[3], nodes)
 
-    assert "--book" in alder.ok("result", "monday")
+    said = alder.ok("result", "monday")
+    assert "--book" in said and "for keys that were blank" in said and "catalogue" not in said
     assert alder.ok("result", "monday", "--table", "parties").startswith("bank,secret position,")
     assert alder.ok("result", "latest", "--table", "parties", "--book", *own) == LABELLED
     draft = alder.answer("result", "monday", "--table", "parties", "--book", books[2])

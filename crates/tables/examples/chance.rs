@@ -4,7 +4,7 @@
 
 use std::fmt::Write;
 use tidewater_program::{Plan, compile, library::Disclosure};
-use tidewater_tables::{Source, format_decimal, read_book, read_catalogue};
+use tidewater_tables::{Source, format_decimal, read_book, read_catalogue, read_job};
 
 const CELLS: usize = 60;
 const WORDS: [&str; 4] = ["Result", "Sous-total", "Zwischensumme", "\u{5c0f}\u{8a08}"];
@@ -55,6 +55,7 @@ impl Random {
             "ref" => self.pick(&["", "x", "y", "z"]).into(),
             "branch" => self.pick(&["001", "004", "017", "120", "305"]).into(),
             "kind" => "Deal".into(),
+            "side" => self.pick(&["Long", "Short"]).into(),
             _ => self.pick(&["FX", "Rates", "Credit"]).into(),
         }
     }
@@ -114,8 +115,24 @@ fn is_read(plan: &Plan, columns: &[&str], rows: &[Row]) -> bool {
         fields.iter().for_each(|field| text.extend([",", field]));
     }
     let mut book = Source::new("book", text + "\n");
+    if columns.contains(&"side") {
+        book.reading.set("negate", "side=Short").unwrap();
+    }
     book.reading.ignore = columns.iter().map(ToString::to_string).collect();
     read_book(plan, &[], &[book]).is_ok()
+}
+
+/// Whether a list of secret names is read, with or without a last row of totals.
+fn is_list_read(plan: &Plan, random: &mut Random, amounts: &str, has_total: bool) -> bool {
+    let (mut text, mut total) = (String::from("party,amount\n"), 0);
+    for row in 0..random.pick(&[3, 4, 5, 6, 8, 10, 10, 20, 50, 200, 1000]) {
+        let name = [row / 676, row / 26 % 26, row % 26].map(|it: u32| char::from(b'a' + it as u8));
+        let cents = random.amount(amounts);
+        total += cents;
+        writeln!(text, "{} Ltd,{}", String::from_iter(name), format_decimal(cents, 2)).unwrap();
+    }
+    text.extend(has_total.then(|| format!("Gesamtergebnis,{}\n", format_decimal(total, 2))));
+    read_book(plan, &[], &[Source::new("book", text)]).is_ok()
 }
 
 fn main() {
@@ -142,6 +159,10 @@ fn main() {
         ("round", &["serial", "end", "manual"]),
         ("few", &["serial", "desk"]),
         ("few", &["series"]),
+        ("whole", &["id"]),
+        ("lots", &["id"]),
+        ("round", &["manual", "side"]),
+        ("whole", &["manual", "side"]),
     ] {
         let refused =
             (0..count).filter(|_| !is_read(&plan, columns, &sound(&mut random, amounts, columns)));
@@ -156,5 +177,13 @@ fn main() {
             let which = if is_single { "one subtotal" } else { "subtotals" };
             println!("{which}, {amounts}, {columns:?}: {read} read");
         }
+    }
+    let source = "axis party secret 1001  input amount[party]: decimal(2) gross 1_000_000_000_000
+        output total: decimal(2) = sum(amount)";
+    let plan = compile(read_job(source, &[], &[]).unwrap().into(), 4).unwrap();
+    for amounts in ["cents", "small", "whole", "lots", "round"] {
+        let [sound, doubled] = [false, true]
+            .map(|it| (0..count).filter(|_| is_list_read(&plan, &mut random, amounts, it)).count());
+        println!("names, {amounts}: {} refused, and {doubled} read with a total", count - sound);
     }
 }

@@ -10,7 +10,7 @@ const MARK: char = '\u{ffff}';
 /// caller's own text, of which that says nothing. It is a space, so a label is trimmed of it.
 pub(crate) const OWN_MARK: char = '\u{1680}';
 
-/// Another space, which the Python client puts after a float that may have dust.
+/// Another space, which the Python client puts after a float. It may have dust, and is no secret key.
 pub(crate) const FLOAT: char = '\u{2000}';
 
 /// Writes the field of such a value. `what` has no comma or quote.

@@ -75,7 +75,8 @@ def _spell_column(values: list[Any]) -> list[str]:
         texts = list(map(str, values))
         if Decimal not in kinds or not re.search("[EeN]", "".join(texts)):
             return texts
-    return list(map(_spell_float if kinds == {float} else spell, values))
+    # Each fraction is marked, since a secret key 2030.1 may have been 2030.10.
+    return [_spell_float(float(it), 0) if isinstance(it, float) else spell(it) for it in values]
 
 
 def spell(value: Any) -> str:
@@ -114,7 +115,7 @@ def _spell_decimal(value: Decimal) -> str:
     return f"{value:f}" if abs(value.adjusted()) < 100 else str(value)
 
 
-def _spell_float(value: float) -> str:
+def _spell_float(value: float, places: int = _PLACES) -> str:
     """As the node spells a workbook's or a frame's."""
     size = abs(value)
     if not size < _COARSE[8]:
@@ -123,7 +124,7 @@ def _spell_float(value: float) -> str:
         return str(int(value))
     text = f"{value:.{_DIGITS}g}" if size < _LONG else repr(value)
     text = f"{Decimal(text):f}" if "e" in text else text
-    return text + _FLOAT if len(text.partition(".")[2]) > _PLACES else text
+    return text + _FLOAT if len(text.partition(".")[2]) > places else text
 
 
 def _spell_coarse(value: float) -> str:

@@ -37,7 +37,7 @@ pub(super) fn of_row(rows: &Rows, column: usize, key: &Cleaned, kind: KeyKind) -
             Some(KeyFlaw::Dated)
         } else {
             // Polars writes its longest integers to Parquet as bare bytes.
-            let is_bytes = is_typed && field.len() == 16 && field.starts_with('\0');
+            let is_bytes = is_typed && field.contains('\0');
             (is_bytes || is_garbled(field)).then_some(KeyFlaw::Garbled)
         }
     })
