@@ -1,11 +1,12 @@
 """No book is read with a layout that its sender may not have meant, whatever a disk has lost."""
 
+import hashlib
 import time
 
 import pytest
 from codes import INVALID, TIMEOUT, UNAVAILABLE
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
-from steps import HOUR, call, secret_of
+from steps import HOUR, call, secret_of, warnings
 from test_layouts import USUAL, ReplacedLayout
 from test_night import Job, both
 from test_recovery import key_of, recover, wipe
@@ -153,3 +154,27 @@ def test_a_try_that_got_no_answer_is_not_held_against_an_order_with_the_same_lay
     text = series.book.read_text()
     _, answer = call(alder, secret_of(alder), "POST", path, text, Tidewater_Resent=resent)
     assert '"net":"-300.00"' in answer
+
+
+def test_a_receipt_waits_for_its_books_record_behind_a_backlog(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", others)
+    alder.kill()
+    settings = (alder.folder / "node.toml").read_text()
+    alder.configure(mbit_s="2")
+    start([alder])
+    for prefix in ["one", "two"]:
+        cells = (hashlib.sha512(f"{prefix}{at}".encode()).hexdigest() for at in range(6000))
+        rows = "".join(f"{cell},g,1.00\n" for cell in cells)
+        long = ["--catalogue", consortium.write("long.csv", f"cell,group,limit\n{rows}")]
+        terms = [*order(prefix, time.time() + 20 * HOUR), *long, *consortium.currency]
+        assert alder.answer(*terms, "--timeout", 2).returncode in (0, TIMEOUT)
+    book = consortium.write("aside.csv", "cell,amount\nacme/fx,300.00\nnew,900.00\n")
+    alder.ok("submit", "monday", book, "--unknown", "set-aside")
+    alder.kill()
+    (alder.folder / "node.toml").write_text(settings)
+    wipe(alder)
+    consortium.finish("monday", nodes)
+    recover(alder)
+    assert "set-aside" in warnings(alder, "monday")

@@ -303,6 +303,17 @@ pub(crate) async fn awaits_quorum(hub: &Arc<Hub>, name: &str) -> bool {
     !service.has_left && is_on_its_way.await.unwrap_or(true)
 }
 
+/// The same for a night that is running, whose receipt must wait for its book's record. A node that hears no quorum
+/// after its start cannot tell, and keeps no receipt back.
+pub(crate) async fn holds_receipt_back(hub: &Arc<Hub>, name: &str) -> bool {
+    let view = hub.view();
+    let Some(service) = view.service.as_ref().filter(|_| view.session(name).is_some()) else {
+        return false;
+    };
+    awaits_quorum(hub, name).await
+        && service.query(|engine, _| engine.records().is_current()).await == Ok(true)
+}
+
 /// Waits a little for a quorum to store the positions of a result that has just come. Whoever has read
 /// a report can then count on them.
 pub(crate) async fn secure_positions(hub: &Arc<Hub>, name: &str) {

@@ -63,9 +63,8 @@ pub(crate) async fn submission(
         })?;
         if found.state == SubmissionState::Dealing {
             books::check_not_called_off(&hub, &name).await?;
-        } else if found.receipt.is_some() && hub.view().session(&name).is_some() {
-            // Whoever has the receipt can then count on the notes.
-            crate::records::secure_notes(&hub, &name).await;
+        } else if found.receipt.is_some() {
+            check_record_is_held(&hub, &name).await?;
         }
         if found.state != SubmissionState::Dealing || Instant::now() >= deadline {
             return Ok(Json(found));
@@ -131,8 +130,7 @@ pub(crate) async fn verdict(
                 submission: None,
             };
         } else if has_receipt && goal == BookGoal::Receipt {
-            // Whoever has the receipt can then count on the book's record.
-            crate::records::secure_notes(&hub, &name).await;
+            check_record_is_held(&hub, &name).await?;
         }
         let left = deadline.saturating_duration_since(Instant::now());
         if verdict.next != NextStep::Wait || left.is_zero() {
@@ -163,7 +161,20 @@ pub(crate) async fn own_book(
     Query(OrLast { or_last }): Query<OrLast>,
 ) -> Result<Json<OwnBook>, Problem> {
     let describe = if or_last { OwnBooks::describe_or_last } else { OwnBooks::describe };
-    describe(&OwnBooks::of(&hub, &name).await?, &hub.view(), &name).map(Json)
+    let own = describe(&OwnBooks::of(&hub, &name).await?, &hub.view(), &name)?;
+    if own.counted.is_some() {
+        check_record_is_held(&hub, &name).await?;
+    }
+    Ok(Json(own))
+}
+
+/// Keeps a receipt back until a quorum has its book's record, so that whoever has the receipt can count on that.
+async fn check_record_is_held(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
+    let cause = "the book is accepted, and its receipt waits until a quorum has stored its record";
+    match crate::records::holds_receipt_back(hub, name).await {
+        true => Err(Problem::new(Code::Unavailable, cause)),
+        false => Ok(()),
+    }
 }
 
 /// Give what shows that the receipt and the certificate are for the book that counts.
