@@ -2,7 +2,10 @@
 
 from zipfile import ZipFile
 
+import pytest
 from consortium import CATALOGUE, Consortium, Done
+
+import tidewater
 
 SCHEMAS = "http://schemas.openxmlformats.org"
 RELATIONS = f"{SCHEMAS}/officeDocument/2006/relationships"
@@ -81,3 +84,30 @@ def test_where_drops_no_row_of_the_wanted_moment(consortium: Consortium) -> None
     book = f"cell,amount,as_of\nacme/fx,900,{wanted}\nacme/fx,40,{same}\n"
     done = check(consortium, book, *consortium.clearing, "--where", f"as_of={wanted}")
     assert done.returncode != 0 or "940.00" in done.stdout, "the row is left out"
+
+
+def test_a_proof_from_before_the_result_shows_no_book_to_have_counted(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", nodes, draft := consortium.book("100.00"))
+    alder.ok("receipt", "monday", "--proof", proof := consortium.root / "proof.json")
+    early = alder.run("verify", proof, "--book", draft)
+    assert (early.returncode, "--accepted-only" in early.stderr) == (6, True), early
+    assert not alder.json("verify", proof, "--book", draft, "--accepted-only")["counted"]
+
+
+def test_no_table_takes_the_place_of_the_book(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    consortium.night("tuesday", nodes)
+    text, out = consortium.book("300.00").read_text(), consortium.root / "out"
+    alder.ok("result", "monday", "--out", out)
+    # It has the name of a table, both of the last night's and of its own.
+    (book := out / "cells.csv").write_text(text)
+    done = alder.run("night", "any", book, "--session", "tuesday", "--out", out)
+    assert (done.returncode, "would be overwritten" in done.stderr) == (1, True), done
+    with pytest.raises(tidewater.TidewaterError, match="would be overwritten"):
+        tidewater.Client.from_folder(alder.folder).night("any", book, session="tuesday", out=out)
+    assert book.read_text() == text

@@ -203,7 +203,7 @@ def test_a_leaver_without_its_last_result_keeps_its_receipt(consortium: Consorti
     await_leaving(alder)
     proof = consortium.root / "proof.json"
     assert "cannot tell" in alder.ok("receipt", "monday", "--proof", proof)
-    alder.ok("verify", proof, "--book", consortium.book("300.00"))
+    alder.ok("verify", proof, "--book", consortium.book("300.00"), "--accepted-only")
     assert tidewater.Client.from_folder(alder.folder).receipt("monday")["statement"]
     advice = alder.run("doctor").stdout
     assert "keep it running" in advice and "stop it" not in advice

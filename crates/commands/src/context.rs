@@ -374,6 +374,7 @@ pub fn write_out(bytes: &[u8]) -> Result<()> {
 
 /// Writes a file durably, and makes its folder if need be.
 pub fn write_file(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
+    crate::own_books::spare(path)?;
     save(path, bytes, readers).with_context(|| format!("cannot write {}", path.display()))
 }
 

@@ -405,8 +405,12 @@ impl BookFormat {
         self.layout.is_some()
     }
 
-    /// Loads a book's files.
+    /// Loads a book's files. No result's file takes their place from then on.
     pub fn open_all(&self, paths: &[PathBuf]) -> Result<Vec<Source>> {
+        self.load(paths).inspect(|files| crate::own_books::note(files))
+    }
+
+    fn load(&self, paths: &[PathBuf]) -> Result<Vec<Source>> {
         if self.json_files {
             let list = |path: &PathBuf| parse_json::<Vec<TextFile>>(&Source::open(path)?, "a book");
             let files = paths.iter().map(list).collect::<Result<Vec<_>>>()?.into_iter().flatten();

@@ -13,6 +13,8 @@ pub mod holidays;
 pub mod job;
 mod layout;
 mod outsider;
+mod own_books;
+mod parent;
 mod publisher;
 mod reader;
 pub mod result_folder;
@@ -67,6 +69,7 @@ pub fn start<Arguments: Parser>() -> Result<Arguments, ExitCode> {
     abort_on_panic();
     let is_json = || std::env::args_os().any(|word| word == "--json");
     binary::choose().map_err(|error| failure::report_as(&error, is_json()))?;
+    parent::end_with_it();
     Ok(Arguments::parse())
 }
 

@@ -1,6 +1,9 @@
 //! A folder that `--out` fills. It holds one night's files, whatever it held before.
 
-use crate::context::{names, write_file};
+use crate::{
+    context::{names, write_file},
+    own_books,
+};
 use anyhow::{Context as _, Result};
 use serde_json::Value;
 use std::{collections::BTreeMap, fs, io::ErrorKind, path::Path};
@@ -36,6 +39,7 @@ pub struct Part {
 /// Puts a session's files in a folder, in place of those of any other session. The certificate must
 /// be the last of them, so that a folder which is left half written has none.
 pub fn replace(folder: &Path, session: &str, parts: &[Part]) -> Result<()> {
+    parts.iter().try_for_each(|part| own_books::spare(&folder.join(&part.name)))?;
     let is_new = |name: &String| parts.iter().any(|part| part.name == *name);
     for name in files_of_another(folder, session) {
         if name == CERTIFICATE || !is_new(&name) {
@@ -68,6 +72,7 @@ fn has_labels_beyond(folder: &Path, parts: &[Part]) -> bool {
 /// Readies a folder for files that name no session, and removes those of that `kind` which they do not replace.
 /// A hidden file lists them, so that none of the user's own goes.
 pub fn make_way(folder: &Path, kind: &str, names: &[String], readers: Readers) -> Result<()> {
+    names.iter().try_for_each(|name| own_books::spare(&folder.join(name)))?;
     let list = folder.join(format!(".{kind}"));
     let earlier = serde_json::from_slice::<Vec<String>>(&fs::read(&list).unwrap_or_default());
     for name in earlier.unwrap_or_default() {
@@ -86,9 +91,12 @@ pub fn replace_terms(folder: &Path, files: &BTreeMap<String, String>) -> Result<
     })
 }
 
-/// Removes a file, if it is there.
+/// Removes a file, if it is there and is not the user's book by now.
 pub fn remove(folder: &Path, name: &str) -> Result<()> {
     let path = folder.join(name);
+    if own_books::spare(&path).is_err() {
+        return Ok(());
+    }
     match fs::remove_file(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.with_context(|| format!("cannot remove {}", path.display())),

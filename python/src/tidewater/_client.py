@@ -682,8 +682,9 @@ class Client(Control):
         abandoned or discarded, or whose private tables need a key that is gone, it saves what there
         is, and then raises `RefusedError`. The `book` is as for `result`.
         """
-        write = partial(replace_result, Path(folder))
-        self._save_result(session, _labelling(book, more, reading), write)
+        given = _labelling(book, more, reading)
+        books = [file["name"] for file in given["files"]] if given else []
+        self._save_result(session, given, partial(replace_result, Path(folder), books=books))
 
     def _save_result(
         self, session: str, book: Json | None, write: Callable[[str, list[Part]], None]

@@ -39,8 +39,8 @@ def _lock(folder: Path) -> Iterator[None]:
 class OutFolder:
     """A folder that holds one night's files, which a run takes from any other night."""
 
-    def __init__(self, path: Path, night: str) -> None:
-        self.path, self.night = path, night
+    def __init__(self, path: Path, night: str, files: Sequence[File]) -> None:
+        self.path, self.night, self.books = path, night, [file.name for file in files]
         with _lock(path):
             self._take()
 
@@ -61,7 +61,7 @@ class OutFolder:
         return ""
 
     def _take(self) -> None:
-        replace_result(self.path, self.night, [])
+        replace_result(self.path, self.night, [], self.books)
         if not self.is_held():
             save(self.path / ".session", self.night.encode(), private=True)
 

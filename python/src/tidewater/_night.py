@@ -64,7 +64,7 @@ class DailyJob:
             # A book that has yet to arrive must not leave the last night in the folder.
             diary = Diary(self.out, prefix, self.revision, self.files)
             name = session or diary.night(lambda ago_s: self.tonight(prefix, ago_s))
-            self.folder = OutFolder(self.out, name)
+            self.folder = OutFolder(self.out, name, self.files)
         with diary.running(name):
             return self.see_through(name)
 
@@ -171,7 +171,7 @@ class DailyJob:
             return lacks_keys(node._line.fetch("GET", f"{path}/tables/{quote(table)}"))
 
         def write(own: str, parts: list[Part]) -> None:
-            self.folder.write(lambda: replace_result(self.out, own, parts))
+            self.folder.write(lambda: replace_result(self.out, own, parts, self.folder.books))
 
         try:
             if any(map(is_unlabelled, node.summary(name)["private_tables"])):

@@ -51,14 +51,17 @@ def run(*arguments: str, sent: Any = None, proxy: str | None = None) -> dict[str
     """A command's answer.
 
     Other users can read the arguments. So a book goes in `sent`, and the proxy, whose address may
-    hold a password, goes in the environment.
+    hold a password, goes in the environment. The command ends if this process does.
     """
+    own = {"TIDEWATER_CALLER": str(os.getpid())} | (
+        {} if proxy is None else {"TIDEWATER_PROXY": proxy}
+    )
     try:
         done = subprocess.run(
             [path(), "--json", *arguments],
             input=json.dumps(sent).encode(),
             capture_output=True,
-            env=None if proxy is None else os.environ | {"TIDEWATER_PROXY": proxy},
+            env=os.environ | own,
         )
     except FileNotFoundError:
         cause = "this needs the outsiders' wheel, or the program `tidewater` on PATH"

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
 
 from . import _program
+from ._errors import TidewaterError
 
 StrPath: TypeAlias = "str | os.PathLike[str]"
 
@@ -72,14 +73,22 @@ class Part(NamedTuple):
     private: bool
 
 
-def replace_result(folder: Path, session: str, parts: Sequence[Part]) -> None:
+def replace_result(
+    folder: Path, session: str, parts: Sequence[Part], books: Sequence[str] = ()
+) -> None:
     """Puts a session's files in a folder, in place of those of any other session.
 
-    The certificate must be the last, so that a folder which is left half written has none.
+    The certificate must be the last, so that a folder which is left half written has none. A table
+    may have the same name as one of the user's `books`, which stay.
     """
+    spared = {os.path.realpath(book) for book in books}
+    for path in (folder / part.name for part in parts):
+        if os.path.realpath(path) in spared:
+            raise TidewaterError(f"{path} is the book, and would be overwritten; save elsewhere")
     overwritten = {part.name for part in parts} - {"certificate.json"}
     for name in _files_of_another(folder, session):
-        if name not in overwritten and "/" not in name:
+        is_book = os.path.realpath(folder / name) in spared
+        if name not in overwritten and "/" not in name and not is_book:
             (folder / name).unlink(missing_ok=True)
     keeps_private = _has_labels_beyond(folder, parts)
     for part in parts:

@@ -118,7 +118,8 @@ impl FileJudge<'_> {
         Ok(Proven::of("receipt", &receipt, &self.accepted(&receipt)?, json!({})))
     }
 
-    pub fn book(&self, file: &Source, book: &[Source]) -> Result<Proven> {
+    /// Checks that a book counted, or only that it `was_accepted`.
+    pub fn book(&self, file: &Source, book: &[Source], was_accepted: bool) -> Result<Proven> {
         let proof: BookProof = parse_json(file, "what `receipt --proof` saves")?;
         let accepted = proof.receipt.as_ref().map(|it| self.accepted(it)).transpose()?;
         let counters = proof.certificate.as_ref().map(|it| self.signers(it)).transpose()?;
@@ -136,9 +137,19 @@ impl FileJudge<'_> {
         if !proof.is_for(&read_book_for(&plan, &banks, book.to_vec(), occasion)?.figures) {
             return Err(self.unsound("the receipt is for other figures than this book has"));
         }
+        if counters.is_none() && !was_accepted {
+            return Err(self.unsound(
+                "the book was accepted, but nothing shows that it counted, and a correction may have replaced \
+                 it. Save the proof again after the result, or check only the receipt with --accepted-only",
+            ));
+        }
         let facts = json!({ "counted": counters.is_some() });
         if let Some((receipt, text)) = proof.receipt.as_ref().zip(accepted) {
-            let more = if counters.is_some() { ", and the result names it" } else { "" };
+            let more = if counters.is_some() {
+                ", and the result names it"
+            } else {
+                ". Nothing here shows that it counted"
+            };
             return Ok(Proven::of(
                 "book",
                 receipt,

@@ -38,6 +38,9 @@ pub struct Verify {
     /// The book that a file from `receipt --proof` is to be checked against; may be repeated
     #[arg(long, value_name = "FILE")]
     book: Vec<PathBuf>,
+    /// Check only that this book got a receipt, and not that it counted
+    #[arg(long, requires = "book")]
+    accepted_only: bool,
     #[command(flatten)]
     format: BookFormat,
 }
@@ -73,7 +76,11 @@ impl Verify {
         };
         let finding = match self.book.is_empty() {
             true => judge(path).any()?,
-            false => judge(path).book(&file::open(path)?, &self.format.open_all(&self.book)?)?,
+            false => judge(path).book(
+                &file::open(path)?,
+                &self.format.open_all(&self.book)?,
+                self.accepted_only,
+            )?,
         };
         context.print(&finding.facts, finding.text)
     }
