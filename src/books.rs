@@ -74,7 +74,11 @@ impl Check {
                     &banks,
                     &self.book.format.for_job(self.catalogue_sheet),
                 )?;
-                BookCheck::of(&read_book(&plan, &banks, &files)?)
+                // The book's columns say whether it is a bank's or a filer's.
+                let as_filers = || read_book(&plan.for_filers()?, &banks, &files).ok();
+                BookCheck::of(
+                    &read_book(&plan, &banks, &files).or_else(|it| as_filers().ok_or(it))?,
+                )
             }
         };
         self.book.save_rejects(&book)?;

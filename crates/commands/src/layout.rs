@@ -90,8 +90,14 @@ impl New {
         for (option, value) in currency.map(|code| ("currency", code)).into_iter().chain(ranges) {
             layout.set(option, value).map_err(|cause| Kind::Invalid.because(cause))?;
         }
+        let draft =
+            |plan: &_| draft_layout(plan, &banks, files.clone(), layout.clone(), self.totals);
+        let is_sound = |draft: &Result<Draft, _>| draft.as_ref().is_ok_and(|it| it.sample.is_ok());
+        // The sample's columns say whether it is a bank's book or a filer's.
+        let own = draft(&plan);
+        let filers = plan.for_filers().filter(|_| !is_sound(&own)).map(|plan| draft(&plan));
         let Draft { text, mut doubts, question, sample } =
-            draft_layout(&plan, &banks, files, layout, self.totals)?;
+            filers.filter(is_sound).unwrap_or(own)?;
         // A sample that is refused says so first.
         if let Some(question) = question.filter(|_| !self.yes && sample.is_ok()) {
             confirm(context, &question)?;

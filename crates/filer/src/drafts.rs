@@ -4,7 +4,7 @@
 //! until a receipt shows that it can never count. Its file is named by its revision and its digest, and
 //! is encrypted under the filer's key.
 
-use super::{Filer, Night};
+use super::{Filer, Night, folder::read_if_there};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use serde::{Deserialize, Serialize};
 use std::{fs, io, path::PathBuf};
@@ -44,14 +44,14 @@ impl Filer {
         }
     }
 
-    /// One of those, unless it is damaged.
+    /// One of those, unless it is damaged, or another command has just erased it.
     pub(super) fn read_draft(
         &self,
         night: &Night,
         name: DraftName,
     ) -> Result<Option<KeptDraft>, Error> {
         let path = self.draft_path(night.name(), name);
-        let sealed = fs::read(&path).map_err(|cause| Error::io(path, cause))?;
+        let Some(sealed) = read_if_there(&path)? else { return Ok(None) };
         let open = |domain| self.cipher(domain, name).decrypt(&Nonce::default(), &sealed[..]).ok();
         Ok(match open(DOMAIN) {
             Some(bytes) => codec::decode(&bytes),
@@ -81,7 +81,11 @@ impl Filer {
     ) -> Result<(), Error> {
         self.drafts(session)?.into_iter().filter(is_dead).try_for_each(|name| {
             let path = self.draft_path(session, name);
-            fs::remove_file(&path).map_err(|cause| Error::io(path, cause))
+            match fs::remove_file(&path) {
+                // Every job that waits for the night erases them at its end.
+                Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+                removed => removed.map_err(|cause| Error::io(path, cause)),
+            }
         })
     }
 

@@ -109,9 +109,11 @@ impl Filer {
             borne_out: None,
             challenge: Digest(fresh_entropy()),
         };
+        let ran = if self.kept_proof(night.name())?.is_none() { filing.run() } else { Ok(()) };
+        // Another command may have got the proof meanwhile, and erased the drafts that this one needed.
         match self.kept_proof(night.name())? {
             Some(proof) => filing.accepted = Some(Accepted::under(proof)?),
-            None => filing.run()?,
+            None => ran?,
         }
         filing.judge()
     }

@@ -9,7 +9,10 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_api::filing::{Bulletin, SeriesDay, SignedBulletin, State};
+use tidewater_api::{
+    Code,
+    filing::{Bulletin, SeriesDay, SignedBulletin, State},
+};
 use tidewater_base::{Committee, Roster, Secrets};
 use tidewater_client::parse;
 
@@ -113,9 +116,12 @@ impl Word {
             *camps.entry((&day.date, &day.nights)).or_insert(0) += 1;
         }
         let (t, without_order) = (committee.t(), self.0.len() - orders.len());
+        // A member that has lost its order disputes no date, and vouches for no holiday.
+        let unsure =
+            orders.iter().filter(|it| it.len() < 2 && day_of(it, unix_s).is_none()).count();
         camps.retain(|(date, nights), members| {
             let undisputing =
-                without_order + todays.iter().filter(|day| day.date == **date).count();
+                without_order + unsure + todays.iter().filter(|day| day.date == **date).count();
             let backers = if nights.is_empty() { without_order + *members } else { undisputing };
             *members > t && backers > 2 * t
         });
@@ -177,9 +183,13 @@ impl Filer {
         mut verdict: impl FnMut(&Word, Committee) -> Option<T>,
     ) -> Result<T, FilingError> {
         let mut word = Word::default();
-        let ask = |carrier: &Carrier, own: &Secrets| parse(&carrier.get(own, "/v1/bulletins")?);
+        let ask = |carrier: &Carrier, own: &Secrets| match carrier.get(own, "/v1/bulletins") {
+            Err(cause) if cause.code() == Some(Code::NotFound) => Ok(None),
+            answer => parse(&answer?).map(Some),
+        };
         self.seek(via, how, ask, |Heard { answer, roster, .. }| {
-            word.hear(&roster, answer, tidewater_clock::unix());
+            // A listener of the release before has no bulletins.
+            word.hear(&roster, answer.ok_or(FilingError::Ahead)?, tidewater_clock::unix());
             self.change_listeners(|known| known.learn(&roster, word.0.values()))?;
             verdict(&word, roster.committee()).ok_or_else(|| {
                 FilingError::NotYet("too few members agree on which night is today's".into())
@@ -310,6 +320,41 @@ mod tests {
         for decided in ["aaahh--", "aaa00--", "aaaaaBB", "hhhaaaa"] {
             assert_eq!(of(decided).unwrap(), "n-a", "{decided}");
         }
+    }
+
+    #[test]
+    fn members_that_have_lost_their_order_help_to_name_a_night_and_deny_none() {
+        let members = Identity::for_tests(7, 0);
+        let with_lost = |words, lost: usize| {
+            verdict(words, |at, signed| {
+                let mut bulletin = signed.bulletin.clone();
+                bulletin.series.values_mut().filter(|_| at < lost).for_each(Vec::clear);
+                *signed = bulletin.sign(&members[at].secrets);
+            })
+        };
+        assert_eq!(with_lost("aaaaa--", 2).unwrap(), "n-a");
+        assert_eq!((with_lost("aaaaaaa", 5), with_lost("hhhhh--", 2)), (None, None));
+    }
+
+    #[test]
+    fn a_clock_that_is_a_little_past_the_members_midnight_is_disputed() {
+        let day = |starts_unix_s: u64| SeriesDay {
+            date: String::new(),
+            starts_unix_s,
+            ends_unix_s: starts_unix_s + 1000,
+            nights: Vec::new(),
+        };
+        let bulletin = |bank: &str| Bulletin {
+            bank: bank.into(),
+            issued_unix_ms: 1_900_000,
+            listener: None,
+            series: [(Bulletin::mark("n"), [0, 1000, 2000].map(day).into())].into(),
+        };
+        let word = Word(["a", "b"].map(|bank| (bank.into(), bulletin(bank))).into());
+        let committee = Identity::for_tests(4, 0)[0].roster.committee();
+        assert!(word.disputes(committee, "n", 2100) && !word.disputes(committee, "n", 1999));
+        let doubt = word.night(committee, "n", [1800, 2400]).unwrap().unwrap_err();
+        assert!(doubt.to_string().contains("--session"), "{doubt}");
     }
 
     #[test]

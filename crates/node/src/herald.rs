@@ -1,6 +1,7 @@
 //! Issues this member's [bulletin](Bulletin) to its peers.
 
 use crate::{
+    api::cutoff_unix_s,
     filing::{Bulletin, SeriesDay, SignedBulletin},
     handover::notice::Notice,
     hub::{Hub, NodeView, unix_ms},
@@ -10,8 +11,9 @@ use std::{
     collections::BTreeMap,
     time::{Duration, Instant},
 };
-use tidewater_base::Party;
+use tidewater_base::{Party, Revision};
 use tidewater_log::others;
+use tidewater_protocol::{SessionStatus, decisions::Subject, orders::date_in};
 
 /// How often the node looks for a change in what its bulletin would say.
 const PERIOD: Duration = Duration::from_millis(500);
@@ -68,5 +70,25 @@ fn compose(view: &NodeView, bank: &str, now_ms: u64) -> Bulletin {
         let days = order.days_around(now_ms / 1000).into_iter().map(day);
         bulletin.series.insert(Bulletin::mark(&prefix), days.collect());
     }
+    for prefix in view.lost_orders() {
+        let day = view.engine.sessions.iter().filter_map(|it| part_of_its_day(view, &prefix, it));
+        let mut day =
+            day.filter(|it| (it.starts_unix_s..it.ends_unix_s).contains(&(now_ms / 1000)));
+        bulletin.series.insert(Bulletin::mark(&prefix), Vec::from_iter(day.next()));
+    }
     bulletin
+}
+
+/// What the ledger shows of a night's day, if a lost order has approved it as that day's only one. A date has begun
+/// in every time zone by noon UTC, and lasts at least until its cut-off.
+fn part_of_its_day(view: &NodeView, prefix: &str, night: &SessionStatus) -> Option<SeriesDay> {
+    let date = date_in(&night.name, prefix)?;
+    let suffix = format!("-{date}");
+    let noon = date.at(12, 0, 0, 0).to_zoned(jiff::tz::TimeZone::UTC).ok()?.timestamp();
+    let approval = view.engine.decisions.logged(&Subject::Approval(night.name.clone()))?;
+    let is_planned =
+        approval.revision == Revision::BY_ORDER && night.name[prefix.len()..] == suffix;
+    let starts_unix_s = u64::try_from(noon.as_second()).ok()?;
+    let ends_unix_s = cutoff_unix_s(night.cutoff).filter(|_| is_planned)?;
+    Some(SeriesDay { date: date.to_string(), starts_unix_s, ends_unix_s, nights: vec![suffix] })
 }

@@ -67,6 +67,8 @@ pub(crate) struct Recent {
     pub unsettled: crate::records::Unsettled,
     /// The last publication that was read for a review.
     pub comparison: Mutex<Option<Comparison>>,
+    /// The cancelled nights with no known cut-off that filers wait for, each with the time of the first question.
+    pub called_off: Mutex<std::collections::BTreeMap<String, u64>>,
     /// Held while the orders' records are made.
     pub sealing_orders: tokio::sync::Mutex<()>,
 }

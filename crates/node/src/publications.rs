@@ -218,6 +218,16 @@ pub(crate) async fn carry(
     service.command(Command::Cast(prefix.into(), Vote::Publish(signed)).into()).await.map(drop)
 }
 
+/// Refuses to say what is in force while this member is cut off, since the others may have moved on.
+pub(crate) fn check_in_touch(view: &NodeView) -> Result<(), Problem> {
+    let service = view.service()?;
+    let committee = service.identity.committee();
+    match service.clock_skews_ms().len() + 1 >= committee.n - committee.t() {
+        true => Ok(()),
+        false => Err(Problem::new(Code::Unavailable, "this member is linked to no quorum")),
+    }
+}
+
 /// Repeats `act` until the ledger shows an outcome. No disk keeps these votes: they are safe to repeat, and
 /// nothing takes one back.
 async fn insist<F: Future<Output = Result<(), Problem>>>(
@@ -228,7 +238,10 @@ async fn insist<F: Future<Output = Result<(), Problem>>>(
     outcome: impl Fn(&SeriesState) -> Option<Result<(), Problem>>,
 ) -> Result<(), Problem> {
     let deadline = Instant::now() + wait;
-    let outcome = |view: &NodeView| outcome(&view.series_state(prefix).ok()?);
+    let outcome = |view: &NodeView| {
+        check_in_touch(view).ok()?;
+        outcome(&view.series_state(prefix).ok()?)
+    };
     loop {
         let cause = match act().await {
             Ok(()) => "the ledger has yet to take it; repeat the request".into(),

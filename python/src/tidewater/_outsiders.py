@@ -5,12 +5,14 @@ from __future__ import annotations
 import json
 import math
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, Unpack
 
 from . import _program
+from ._errors import InvalidError, TidewaterError
 from ._files import BookReading, Data, load_book
 from ._saving import StrPath
 from ._tables import Table
@@ -205,10 +207,17 @@ class Filer(_Outsider):
 
         The folder `out` gets the receipt, the proof and any report. It is safe to repeat.
         """
-        given = _book((book, *more), reading, rejects) | self._asking(via, timeout)
-        return _filing(
-            self._run("filer night", "-", out=out, session=session, revision=revision, **given)
-        )
+        named = {"out": out, "session": session, "revision": revision} | self._asking(via, timeout)
+        try:
+            given = _book((book, *more), reading, rejects)
+        except (OSError, InvalidError):
+            # Without a book, the command only takes the last night's files out of the folder.
+            with suppress(TidewaterError, TimeoutError):
+                self._run(
+                    "filer night", "-", json_files=True, layout=reading.get("layout"), **named
+                )
+            raise
+        return _filing(self._run("filer night", "-", **named, **given))
 
     def report(
         self,

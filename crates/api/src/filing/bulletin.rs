@@ -16,7 +16,8 @@ pub struct Bulletin {
     pub issued_unix_ms: u64,
     /// The URL of its listener, if it has one.
     pub listener: Option<String>,
-    /// Yesterday, today and tomorrow in each of its standing orders, by the [series' mark](Self::mark).
+    /// Yesterday, today and tomorrow in each of its standing orders, by the [series' mark](Self::mark). Of an
+    /// order that its disk has lost, it has at most a part of today.
     pub series: BTreeMap<Digest, Vec<SeriesDay>>,
 }
 

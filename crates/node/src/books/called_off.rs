@@ -3,15 +3,20 @@
 use crate::{
     api::{Code, Problem, Right, cutoff_unix_s},
     authorization,
+    filing::Bulletin,
     hub::{Hub, NodeView, unix_ms},
     service::Service,
 };
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tidewater_base::Digest;
 use tidewater_protocol::{
     Command, Phase,
     decisions::{Decision, Subject},
+    orders::date_in,
 };
+
+/// How long the banks have to approve a cancelled night again that has no known cut-off, once a filer waits for it.
+const SECOND_THOUGHTS_S: u64 = 600;
 
 /// Refuses to go on waiting for a night that so many banks have cancelled that it did not open by its
 /// cut-off. Nothing else ends such a night, since votes end only one that has opened. Those banks may yet
@@ -49,21 +54,53 @@ pub(crate) async fn check_not_called_off(hub: &Arc<Hub>, name: &str) -> Result<(
     Err(Problem::new(Code::Closed, message))
 }
 
-/// The same for a filer. It has sent no book for a night that has not opened, and knows no cut-off but that
-/// of this member's order.
-pub(crate) async fn check_may_still_open(view: &NodeView, name: &str) -> Result<(), Problem> {
+/// The same for a filer, which has sent no book for a night that has not opened. Banks that have a holiday on its date
+/// count like those that have cancelled it.
+pub(crate) async fn check_may_still_open(hub: &Hub, name: &str) -> Result<(), Problem> {
+    let view = hub.view();
     let service = view.service()?;
-    let night = view.given_orders().values().find_map(|order| order.named(name));
-    let is_due = night.is_some_and(|night| night.cutoff_unix_s <= unix_ms() / 1000);
-    if !is_due || view.engine.carried.contains_key(name) || !service.clock_agrees() {
+    let planned = view.given_orders().values().find_map(|order| order.named(name));
+    let proposed = || cutoff_unix_s(view.session(name)?.cutoff);
+    let (cutoff_s, now_s) =
+        (planned.map(|it| it.cutoff_unix_s).or_else(proposed), unix_ms() / 1000);
+    if cutoff_s.is_some_and(|cutoff_s| now_s < cutoff_s)
+        || view.engine.carried.contains_key(name)
+        || !service.clock_agrees()
+    {
         return Ok(());
     }
-    if cancellers(service, name, None).await?.len() <= service.identity.committee().t() {
+    let mut against = BTreeSet::from_iter(cancellers(service, name, None).await?);
+    against.extend(on_holiday(hub, &view, name).filter(|_| cutoff_s.is_some()));
+    let mut known = hub.recent.called_off.lock().expect("nothing panics under this lock");
+    if against.len() <= service.identity.committee().t() {
+        known.remove(name);
         return Ok(());
     }
-    let cause =
-        format!("{name} has not opened by its cut-off, as too many banks have cancelled it");
+    if cutoff_s.is_none() && now_s < *known.entry(name.into()).or_insert(now_s) + SECOND_THOUGHTS_S
+    {
+        return Ok(());
+    }
+    let cause = format!(
+        "{name} has not opened in time, as too many banks have cancelled it or have a holiday"
+    );
     Err(Problem::new(Code::Closed, cause))
+}
+
+/// The banks whose bulletins give a night's date no night, and that have not approved it all the same.
+fn on_holiday(hub: &Hub, view: &NodeView, name: &str) -> impl Iterator<Item = String> {
+    let dated =
+        |prefix: String| Some((Bulletin::mark(&prefix), date_in(name, &prefix)?.to_string()));
+    let series = view.given_orders().into_keys().find_map(dated);
+    let all = view.service.as_ref().map(|it| hub.bulletins.of(&it.identity.roster));
+    let subject = Subject::Approval(name.to_owned());
+    let is_off = move |own: &Bulletin| {
+        let day = series
+            .as_ref()
+            .and_then(|(mark, date)| own.series.get(mark)?.iter().find(|it| it.date == *date));
+        let approval = view.engine.series.decisions.get(&own.bank, &subject);
+        day.is_some_and(|it| it.nights.is_empty()) && approval.is_none()
+    };
+    all.into_iter().flatten().map(|signed| signed.bulletin).filter(is_off).map(|own| own.bank)
 }
 
 /// The banks whose last word on a night is `cancel`, but for those that voted so while it was open on this proposal.

@@ -77,7 +77,7 @@ pub(super) async fn seat(
         SeatsLookup::Promise => return Err(fetching()),
         SeatsLookup::Running(proposal) => running(&guest, &service, proposal, about).await?,
         SeatsLookup::Otherwise(State::Unopened) => {
-            check_may_still_open(&view, &name).await?;
+            check_may_still_open(&guest.desk.hub, &name).await?;
             State::Unopened
         }
         SeatsLookup::Otherwise(state) => state,

@@ -37,6 +37,7 @@ pub(super) async fn state(
     Query(which): Query<WhichNight>,
 ) -> Result<Json<SeriesState>, Problem> {
     guest.check_series(&prefix)?;
+    publications::check_in_touch(&guest.desk.hub.view())?;
     publications::state(&guest.desk.hub, &prefix, which).await.map(Json)
 }
 
