@@ -1,5 +1,7 @@
 # One record and one verdict for each book
 
+> **Since then.** [One rule](meant-layouts.md) has replaced the cases for the layout of a resent book.
+
 ## The problem
 
 In 0.5.0 a job's book could count with every sign reversed. It waited for its night to open, the bank gave its order tomorrow's layout, and the node lost its disk. The job sent the book again, and four shorts of 20,000 were certified as −40,000.

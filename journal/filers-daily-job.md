@@ -1,5 +1,7 @@
 # How a filer's job finds its night and its listeners
 
+> **Since then.** The job [knows its night](jobs-across-midnight.md), and shares its folder's code with the bank's.
+
 ## The problem
 
 A filer had to build each night's name, know the holidays and give t+1 addresses: 34 among 100 members. A trial as a new user counted that as the main friction for 2,000 firms. An earlier release had guessed the night from one listener's offer, and that was removed, since a liar could put today's book into tomorrow's night.
