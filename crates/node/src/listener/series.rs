@@ -37,7 +37,6 @@ pub(super) async fn state(
     Query(which): Query<WhichNight>,
 ) -> Result<Json<SeriesState>, Problem> {
     guest.check_series(&prefix)?;
-    publications::check_in_touch(&guest.desk.hub.view())?;
     publications::state(&guest.desk.hub, &prefix, which).await.map(Json)
 }
 
@@ -66,6 +65,8 @@ pub(super) async fn take(
     let body = to_bytes(body, HEAD_BYTES + MAX_TABLES).await.map_err(broken)?;
     let (signed, tables) = codec::decode_prefix::<Signed>(&body)
         .ok_or_else(|| Problem::invalid("this is no publication"))?;
+    // Its sender goes by what this member says next.
+    publications::check_in_touch(&guest.desk.hub.view())?;
     publications::carry(&guest.desk.hub, &prefix, signed, Document(body.slice_ref(tables))).await?;
     Ok(StatusCode::ACCEPTED)
 }
