@@ -57,8 +57,7 @@ impl Review {
         {
             text += "That list is cut short. Give --out, and read the tables in full.\n";
         }
-        text += "\nEvery group will then show its totals. A cell that one bank holds, beside matched trades, \
-                 gives that bank's figure away.";
+        text += &format!("\n{}", read.effect);
         warn(&read.warnings);
         if self.preview {
             return context.print(&read, text);

@@ -3,14 +3,15 @@
 import os
 import pty
 import subprocess
+import time
 import warnings
 from pathlib import Path
 from typing import Any
 
 import pytest
 from codes import INVALID, REFUSED
-from consortium import LAYOUT, Consortium, Node, each, order
-from steps import everyone
+from consortium import LAYOUT, Consortium, Node, each, order, utc
+from steps import HOUR, call, everyone, secret_of
 from test_control import ask, impose, token
 from test_recovery import recover, wipe
 from test_series_terms import CUTOFF, FLOOR, TONIGHT, Series, is_open, series, state
@@ -79,6 +80,37 @@ def test_each_night_is_judged_on_what_it_reads_and_consent_outlasts_the_disk(
     series.until(is_open)
 
 
+def test_a_banks_own_order_does_not_decide_which_text_a_catalogue_gets(
+    consortium: Consortium,
+) -> None:
+    alder, birch, *_ = consortium.found()
+    cutoff, groups = time.time() + 20 * HOUR, range(200_000)
+    short = alder.json("approve", "a", *consortium.clearing, "--preview")["source"]
+    job = {
+        "source": short,
+        "axes": {"cell": [f"c{at}" for at in groups], "group": [f"g{at}" for at in groups]},
+        "maps": {"group_of": list(groups)},
+        "params": {"limit": [100] * len(groups)},
+    }
+    # As release 6 made it, which had no long text.
+    request = {
+        "timetable": {"prefix": "n", "cutoff": utc("%T UTC", cutoff)},
+        "program": {"job": job},
+        "layout": LAYOUT.read_text(),
+    }
+    alder.ready()
+    status, answer = call(alder, secret_of(alder), "PUT", "/v1/schedule", request)
+    assert status == 200, answer
+
+    rows = "".join(f"c{at},g{at},1.00\n" for at in groups)
+    terms = ["--catalogue", consortium.write("long.csv", "cell,group,limit\n" + rows)]
+    terms += [*consortium.currency, *consortium.no_floor]
+    previews = each(
+        lambda it: it.json("approve", "n-2099-01-01", *terms, "--preview"), [alder, birch]
+    )
+    assert previews[0]["source"] == previews[1]["source"] != short
+
+
 def test_a_series_has_its_warnings_before_its_tables_and_in_its_review(series: Series) -> None:
     source = AMOUNTS + "output o[cell]: decimal(2) = max(amount, bank)\n"
     command = series.command(*program(series.consortium, source), *FOLLOW)
@@ -89,6 +121,7 @@ def test_a_series_has_its_warnings_before_its_tables_and_in_its_review(series: S
     assert series.publish(*program(series.consortium, source, "cell\na\n")).returncode == REFUSED
     review = series.alder.answer("schedule", "review", "n", "--revision", series.revision, "--yes")
     assert review.returncode == 0 and "may not be aggregated" in review.stderr, review
+    assert "without its values" in review.stdout and "group" not in review.stdout, review
 
 
 def test_an_order_is_set_only_on_the_terms_that_were_shown(series: Series) -> None:

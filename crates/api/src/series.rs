@@ -124,6 +124,9 @@ pub struct Review {
     pub compared_with: Option<u64>,
     /// How it differs from those.
     pub differences: Vec<Difference>,
+    /// What the review brings about, and what the differences leave out.
+    #[serde(default)]
+    pub effect: String,
     /// What the summary of a night on these tables warns of.
     #[serde(default)]
     pub warnings: Vec<String>,

@@ -81,6 +81,7 @@ pub(crate) type Compared = (Digest, Digest, Digest, Option<Digest>);
 pub(crate) struct Comparison {
     pub of: Compared,
     pub needs: Footprint,
+    pub effect: &'static str,
     pub warnings: Vec<String>,
     pub differences: Vec<Difference>,
 }

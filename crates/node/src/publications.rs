@@ -322,11 +322,12 @@ pub(crate) async fn read(
     prefix: &str,
     revision: Revision,
     with_files: bool,
+    wait: Duration,
 ) -> Result<Review, Problem> {
     let has_come = |view: &NodeView| {
         view.series(prefix).and_then(Series::newest).is_some_and(|it| it.revision >= revision)
     };
-    let view = hub.view_when(LAG, has_come).await;
+    let view = hub.view_when(wait.min(LAG), has_come).await;
     let (service, series) = (view.service()?.clone(), view.published(prefix)?);
     let listed = series.listed(revision).ok_or_else(|| unlisted(prefix, series, revision))?;
     let new = listed.publication.clone();
@@ -374,6 +375,7 @@ pub(crate) async fn read(
             needed: service.identity.committee().t() + 1,
             compared_with: old.map(|it| it.revision.get()),
             differences,
+            effect: comparison.effect.into(),
             warnings: comparison.warnings,
             files: files
                 .into_iter()
@@ -401,7 +403,19 @@ fn compare(hub: &Hub, of: Compared, banks: &[String]) -> Result<(Comparison, Arc
         Some(old) => build(hub, &terms, [old; 2])?,
         None => Job { source: job.source.clone(), ..Job::clone(&terms.job) }.into(),
     };
-    Ok((Comparison { of, needs, warnings, differences: changes(&before, &job, banks) }, job))
+    let effect = match level(&job) {
+        Some(_) => {
+            "Every group will then show its totals. A cell that one bank holds, beside matched trades, \
+             gives that bank's figure away."
+        }
+        None => {
+            "Nights will then run on these tables. A row that is added is listed without its values."
+        }
+    };
+    Ok((
+        Comparison { of, needs, effect, warnings, differences: changes(&before, &job, banks) },
+        job,
+    ))
 }
 
 fn changes(old: &Job, new: &Job, banks: &[String]) -> Vec<Difference> {

@@ -27,6 +27,10 @@ pub(crate) struct Origin {
     /// What the entries can be if only one bank has any figure but zero, where that is known. For a
     /// value with a row from each bank, it is about the other banks' rows.
     pub alone: Option<Interval>,
+    /// The same if only one filer has any.
+    pub filer_alone: Option<Interval>,
+    /// The axes along which those two rest on a total that is only repeated, and so say nothing of a single entry.
+    pub repeats: u64,
     /// How much one of its entries can say.
     pub grain: Grain,
     /// Whether it depends on a total by key of figures that may be negative.
@@ -169,6 +173,8 @@ impl Origin {
             spread: self.spread | other.spread,
             bins: self.bins | other.bins,
             alone: None,
+            filer_alone: None,
+            repeats: 0,
             grain: Grain::Amount,
             matched_signed: self.matched_signed || other.matched_signed,
         }

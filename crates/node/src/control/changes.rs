@@ -37,16 +37,19 @@ fn utc(unix_s: u64) -> String {
     time.map_or_else(|| unix_s.to_string(), |time| time.to_string())
 }
 
+fn warnings(all: &[String]) -> String {
+    String::from_iter(all.iter().map(|warning| format!("Warning: {warning}\n")))
+}
+
 fn describe(preview: &Preview) -> String {
     let cutoff = preview.cutoff_unix_s.map_or("manual".into(), utc);
     let cold = if preview.cold { ", cold" } else { "" };
-    let warnings = preview.warnings.iter().map(|warning| format!("Warning: {warning}\n"));
     format!(
         "Session   {}{cold}\nCut-off   {cutoff}\nProposal  {}\n\n{}\n{}",
         preview.name,
         preview.proposal,
         preview.explanation.trim_end(),
-        String::from_iter(warnings)
+        warnings(&preview.warnings)
     )
 }
 
@@ -171,9 +174,11 @@ pub(crate) async fn review(
     let (revision, digest) = (read.publication.revision, read.publication.digest);
     let summary = format!("review revision {revision} of {prefix}");
     let details = format!(
-        "Every group of these tables will show its totals. `tidewater schedule review {prefix} --revision \
-         {revision} --preview --out DIR` saves them in full.\nAgainst the reviewed tables, they change:\n{}",
-        list(&read.differences)
+        "{} `tidewater schedule review {prefix} --revision {revision} --preview --out DIR` saves the \
+         tables in full.\nAgainst the reviewed tables, they change:\n{}{}",
+        read.effect,
+        list(&read.differences),
+        warnings(&read.warnings)
     );
     agree(hub, move || Ok(Change::new(summary, details, &(terms, digest)))).await
 }

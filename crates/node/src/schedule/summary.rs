@@ -63,6 +63,16 @@ pub(crate) fn preview(hub: &Hub, order: &Standing, view: &NodeView) -> Result<Pr
     if order.consent().own {
         preview.unaggregated.clear();
     }
+    let takes_books = |job: &Job| declarations(&job.source).is_ok_and(|it| !it.is_query());
+    let mut others = view.given_orders();
+    others.retain(|prefix, it| *prefix != order.timetable.prefix && takes_books(&it.job));
+    if takes_books(&order.job) && !others.is_empty() {
+        preview.explanation += &format!(
+            "\nThis bank also files to {}. Results of the same books with other groups or another \
+             floor can be set against each other, and so show more than either.\n",
+            Vec::from_iter(others.into_keys()).join(", ")
+        );
+    }
     Ok(preview)
 }
 

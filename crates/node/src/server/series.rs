@@ -15,7 +15,7 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::Deserialize;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Revision};
 use tidewater_protocol::series::Publication;
 use tidewater_tables::check_program_currency;
@@ -80,7 +80,9 @@ pub(super) async fn publication(
     Query(with): Query<WithFiles>,
 ) -> Result<Json<Review>, Problem> {
     let revision = Revision::new(revision).map_err(Problem::invalid)?;
-    publications::read(&hub, &prefix, revision, with.files == Some(true)).await.map(Json)
+    publications::read(&hub, &prefix, revision, with.files == Some(true), Duration::MAX)
+        .await
+        .map(Json)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -105,7 +107,7 @@ pub(super) async fn review(
     Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
     let (revision, wait) = (Revision::new(revision).map_err(Problem::invalid)?, wait.duration()?);
-    let now = publications::read(&hub, &prefix, revision, false).await?;
+    let now = publications::read(&hub, &prefix, revision, false, wait).await?;
     let (terms, digest) = (read.terms.unwrap_or(now.terms), now.publication.digest);
     if read.digest.is_some_and(|it| it != digest) {
         return Err(Problem::new(

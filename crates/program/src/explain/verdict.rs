@@ -29,6 +29,8 @@ const BINS: &str = "may not be aggregated: it sets each bank's or filer's figure
                     figures.";
 const ONE_HOLDER: &str = "may hold where only one bank has a figure, and the output then shows that \
                           bank's data. Ask for enough holders, as in `sum(x != 0, bank) >= t + 3`.";
+const ONE_FILER: &str = "may hold where only one filer has a figure, and the output then shows that \
+                         filer's data. Ask for enough holders, as in `sum(x != 0, filer) >= 5`.";
 
 /// The names of the outputs that are not aggregated: their values or conditions go by single banks, or combine banks
 /// that anything but their figures tells apart. A bank approves those only with its express consent. The job needs
@@ -105,10 +107,16 @@ impl Judged {
         condition.filers || !condition.banks().is_empty()
     }
 
-    /// Whether it gets credit for its condition, and may be shown for a single holder.
-    fn admits_one_holder(&self) -> bool {
-        let is_barred = self.origins()[1].alone.is_some_and(|it| it.high == 0);
-        self.has_real_condition() && self.value.pooled && !is_barred
+    /// The warning that it gets credit for its condition, and that an entry may be shown for a single holder.
+    fn one_holder(&self) -> Option<&'static str> {
+        let [_, condition] = self.origins();
+        let (alone, warning) = match (self.value.pooled, self.value.filers) {
+            (true, _) => (condition.alone, ONE_HOLDER),
+            (false, true) => (condition.filer_alone, ONE_FILER),
+            (false, false) => return None,
+        };
+        let is_barred = alone.is_some_and(|it| it.high == 0) && condition.repeats == 0;
+        (self.has_real_condition() && !is_barred).then_some(warning)
     }
 
     /// Its warnings, each with its name.
@@ -122,7 +130,7 @@ impl Judged {
         let of_value = warning(self.value, value, self.output.private, self.is_tally);
         let of_value = if self.is_traced { of_value } else { Some(UNTRACED) };
         let of_condition = self.condition.and_then(|it| warning(it, condition, false, false));
-        let of_condition = of_condition.or(self.admits_one_holder().then_some(ONE_HOLDER));
+        let of_condition = of_condition.or(self.one_holder());
         let whom = if self.output.readers.is_empty() { "everyone" } else { "its reader" };
         let signed = value.matched_signed || condition.matched_signed;
         [("it", of_value), ("its condition", of_condition)]

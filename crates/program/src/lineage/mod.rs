@@ -145,9 +145,8 @@ impl Lineage {
         let mut input = Self { axes: bits(axes), ..Self::default() };
         input.along[author] = Strand { own: true, varies: input.axes, ..Strand::default() };
         for axis in [BANK, PEER].into_iter().filter(|axis| axes.contains(axis)) {
-            // No renaming of the banks changes what a filer says of them.
-            let by_bank = Strand { asked: true, uneven: true, ..Strand::default() };
-            input.along[axis] = if author == BANK { by_bank } else { Strand::named() };
+            let asked = author == BANK;
+            input.along[axis] = Strand { asked, heard: !asked, uneven: true, ..Strand::default() };
         }
         input
     }

@@ -87,7 +87,8 @@ impl<'a> Tracer<'a> {
         if !declared.kept.is_empty() {
             // A bank that did not count has only zeros, so those flags tell no banks apart, unless the program
             // has figures of another session to set them against.
-            let nights = Last::of(self.job).map_or(Read::all_of(self.job).len(), |it| it.count);
+            let to_read = Last::of(self.job).map_or(0, |last| last.count);
+            let nights = Read::all_of(self.job).len().max(to_read);
             if nights != 1 || !declared.is_query() {
                 counted.along[BANK] = Strand::named();
             }
@@ -215,6 +216,8 @@ impl<'a> Tracer<'a> {
     fn repeat(&mut self, body: &'a [Statement]) -> Option<()> {
         let mut names = BTreeSet::new();
         assigned(body, &mut names);
+        // The others are the loop's own.
+        names.retain(|name| self.names.get_mut(name).is_some());
         loop {
             let before = Vec::from_iter(names.iter().filter_map(|it| Some((it, self.value(it)?))));
             self.work += names.len();

@@ -1,35 +1,77 @@
-//! What a value can be when only one bank has any figure but zero.
+//! What a value can be when only one bank, or only one filer, has any figure but zero.
 //!
 //! That tells whether a `when` asks for several holders. It follows only counting and logic, and leaves
 //! all else its usual range, so it errs towards a warning.
 
 use super::{BANK, Lowering, PEER, Value, scope::Binding};
 use crate::build::Interval;
+use crate::circuit::Author;
+use crate::origin::Origin;
 use crate::syntax::{ExpressionKind, Operator};
 
 const ZERO: Interval = Interval { low: 0, high: 0 };
 
 impl Lowering<'_> {
-    /// The [`alone`](crate::origin::Origin::alone) of an expression with this value and these operands.
-    pub fn alone(
+    /// The origin of an expression with this value and these operands, with what it can be for a single holder.
+    pub fn with_one_holder(
         &self,
         kind: &ExpressionKind,
         value: &Value,
         operands: &[Value],
+    ) -> Origin {
+        let [alone, filer_alone] =
+            [Author::Bank, Author::Filer].map(|who| self.alone(who, kind, value, operands));
+        Origin { alone, filer_alone, repeats: self.repeats(kind, value, operands), ..value.origin }
+    }
+
+    /// Whether an expression only hands on a value that has been worked out before.
+    fn is_handed_on(&self, kind: &ExpressionKind) -> bool {
+        match kind {
+            ExpressionKind::Call(name, _) => {
+                matches!(self.names.get(name), Some(Binding::Function { .. }))
+            }
+            _ => matches!(kind, ExpressionKind::Name(_)),
+        }
+    }
+
+    /// Its [`repeats`](Origin::repeats).
+    fn repeats(&self, kind: &ExpressionKind, value: &Value, operands: &[Value]) -> u64 {
+        if self.is_handed_on(kind) {
+            return value.origin.repeats;
+        }
+        let is_total = |it: &&Value| it.origin.filers || !it.origin.pooled.is_empty();
+        let is_barred =
+            |it: &&Value| [it.origin.alone, it.origin.filer_alone].contains(&Some(ZERO));
+        let is_product =
+            matches!(kind, ExpressionKind::Binary(Operator::And | Operator::Multiply, _));
+        let totals = operands.iter().filter(is_total);
+        // One factor that is zero is enough.
+        let best = totals.clone().filter(|it| is_product && is_barred(it));
+        let best = best.map(|it| it.repeats_in(value)).min_by_key(|axes| axes.count_ones());
+        best.unwrap_or_else(|| totals.fold(0, |all, it| all | it.repeats_in(value)))
+    }
+
+    /// Its [`alone`](Origin::alone), for a bank or for a filer.
+    fn alone(
+        &self,
+        who: Author,
+        kind: &ExpressionKind,
+        value: &Value,
+        operands: &[Value],
     ) -> Option<Interval> {
-        let known = |value: &Value| value.origin.alone.or(self.build.range(value.node).ok());
+        let is_bank = who == Author::Bank;
+        let own = |it: &Value| if is_bank { it.origin.alone } else { it.origin.filer_alone };
+        let known = |value: &Value| own(value).or(self.build.range(value.node).ok());
         let is_zero = |value: &Value| known(value) == Some(ZERO);
-        let has_rows = |value: &Value| !value.origin.along[BANK].own.is_empty();
+        let has_rows = |value: &Value| match who {
+            Author::Bank => !value.origin.along[BANK].own.is_empty(),
+            Author::Filer => value.row_of == Some(who),
+        };
         if operands.iter().any(|operand| !operand.origin.along[PEER].own.is_empty()) {
             return None;
         }
         match (kind, operands) {
-            (ExpressionKind::Name(_), _) => value.origin.alone,
-            (ExpressionKind::Call(name, _), _)
-                if matches!(self.names.get(name), Some(Binding::Function { .. })) =>
-            {
-                value.origin.alone
-            }
+            _ if self.is_handed_on(kind) => own(value),
             (ExpressionKind::Call(name, arguments), [operand]) if is_zero(operand) => match &**name
             {
                 "abs" => Some(ZERO),
@@ -64,6 +106,14 @@ impl Lowering<'_> {
             }
             _ => None,
         }
+    }
+}
+
+impl Value {
+    /// The axes of a larger value along which this one is only repeated, or rests on a total that is.
+    pub fn repeats_in(&self, whole: &Value) -> u64 {
+        let axes = |it: &Value| it.axes.iter().fold(0, |all, &axis| all | Origin::bit(axis));
+        axes(whole) & (self.origin.repeats | !axes(self))
     }
 }
 

@@ -350,7 +350,8 @@ impl<'a> Lowering<'a> {
             Author::Filer => {
                 let node = self.build.node(Op::Filed(offset), len, None)?;
                 self.build.circuit.filer_inputs.push(node);
-                (node, Origin { filers: true, ..Origin::default() })
+                let filer_alone = Some(Interval { low: 0, high: 0 });
+                (node, Origin { filers: true, filer_alone, ..Origin::default() })
             }
         };
         let each = input.each_bounded.then_some(Interval { low: bounds.min, high: bounds.max });

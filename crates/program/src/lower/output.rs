@@ -160,7 +160,8 @@ impl<'a> Lowering<'a> {
     }
 
     fn condition_of(&mut self, value: &Value, condition: &Expression) -> Result<Value, Error> {
-        let condition = self.condition(condition)?;
+        let mut condition = self.condition(condition)?;
+        condition.origin.repeats = condition.repeats_in(value);
         if !self.all_axes(&condition).iter().all(|axis| value.axes.contains(axis)) {
             return self.refuse("the condition has an axis that the output lacks");
         }

@@ -235,6 +235,43 @@ fn a_condition_that_one_holder_can_meet_is_flagged() {
 }
 
 #[test]
+fn a_guard_counts_only_if_it_counts_the_holders_of_each_entry() {
+    let is_flagged = |condition: &str| {
+        let counts = "let holders = sum(y != 0, bank)  let all = sum(sum(y, k) != 0, bank)";
+        let output = format!("output o[k]: integer = sum(y, bank) when {condition}");
+        summary(&format!("input y[k]: integer in 0 .. 9  {counts}  {output}")).contains("WARNING")
+    };
+    for condition in ["all >= 5", "holders == 1 and all >= 2", "holders >= 5 or all >= 5"] {
+        assert!(is_flagged(condition), "{condition}");
+    }
+    for condition in ["holders >= 5", "all >= 6 and holders >= 5", "holders >= 5 and all > 0"] {
+        assert!(!is_flagged(condition), "{condition}");
+    }
+}
+
+#[test]
+fn a_filers_figure_gets_the_warnings_that_a_banks_does() {
+    let warnings = |output: &str| {
+        let source = format!(
+            "axis filer  axis bin = 50  input x: integer in 0 .. 9  output all: integer = sum(x)
+             input held from filer: integer in 0 .. 99  input at[peer] from filer: integer in 0 .. 9
+             let holders = sum(held != 0, filer)  {output}"
+        );
+        plan(with_sample_tables(&job(&source), 4).unwrap(), 4).warnings().concat()
+    };
+    for (output, told) in [
+        ("output o: integer = sum(held, filer) when holders == 1", "only one filer"),
+        ("output o: integer = sum(held, filer) when sum(x != 0) >= 3", "only one filer"),
+        ("output o[bin]: integer = sum(held > index(bin), filer)", "as a histogram does"),
+        ("output o[peer]: integer = sum(at, filer)", "is not aggregated"),
+    ] {
+        assert!(warnings(output).contains(told), "{output}");
+    }
+    assert_eq!(warnings("output o: integer = sum(held, filer) when holders >= 3"), "");
+    assert_eq!(warnings("output o: integer = sum(at * at)"), "");
+}
+
+#[test]
 fn no_spelling_hides_one_holder_or_a_histogram() {
     let explain = |lines: &str| {
         let mut job = job(&format!(
