@@ -15,6 +15,8 @@ from consortium import BANKS, PATIENCE, Consortium, Done, Node, each, soon, star
 LAST_RELEASE, LAST_OUTSIDER = "tidewater-0.5.0", "tidewater-outsider-0.5.0"
 PACKAGED = "tidewater-0.5.1"
 """The build of the last release that this one's package has."""
+FIRST_BUILD = "tidewater-0.6.0"
+"""The first build of this release, which shares a roster with this one."""
 RELEASE_FIVE = "tidewater-0.4.2"
 """Folders of release 5 need it for their switch to release 6."""
 SEVEN = [*BANKS, "elm", "fir", "ginkgo"]
