@@ -11,9 +11,10 @@ from pathlib import Path
 
 import pytest
 from consortium import BANKS, LAYOUT, PATIENCE, Consortium, each, named, soon, start, switch
+from expected import expect, racy_issue
 from night import found, night, spread
 from releases import NEXT, SEVEN, Package, approve, release_of, stage, wait
-from sites import DMZ, FILERS, INSIDE, LOGIN, PORT, PROXY, Conditions, Sites
+from sites import DMZ, FILERS, INSIDE, LOGIN, PORT, PROXY, Conditions, SiteNode, Sites
 
 NEAR = Conditions(least_ms=10, most_ms=40)
 
@@ -233,3 +234,16 @@ def test_seven_banks_with_no_udp_and_no_open_port_do_all_that_a_consortium_does(
         assert soon(lambda: release_of(birch) == release_of(cedar) == NEXT, PATIENCE)
         sites.night("third", members)
         assert all("udp" not in bank.paths().values() for bank in sites.banks if bank in members)
+
+
+@racy_issue("known issue 280")
+def test_a_twin_behind_the_same_gateway_is_named(root: Path) -> None:
+    with Sites(root, ["gateway", "udp", "udp", "udp"], NEAR) as sites:
+        own, *_ = sites.found()
+        twin = SiteNode(root / "twin", sites.binary)
+        twin.enter = own.enter
+        sites.nodes.append(twin)
+        shutil.copytree(own.folder, twin.folder, ignore=shutil.ignore_patterns("data", "*.sock"))
+        twin.start()
+        is_named = soon(lambda: any(it.json("status")["twin_seen_by"] for it in (own, twin)), 12)
+        expect(is_named, "neither node names its twin")

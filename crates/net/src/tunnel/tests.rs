@@ -535,3 +535,20 @@ async fn a_relay_that_has_stalled_the_call_gets_that_much_less_time_to_serve_the
     };
     assert_eq!([3, 5].map(is_out_after), [false, true]);
 }
+
+/// Behind a load balancer, every caller has the same address.
+#[tokio::test]
+#[should_panic(expected = "known issue 213")]
+async fn a_flood_from_a_members_own_address_does_not_end_its_greeting() {
+    let (_door, address) = door().await;
+    let (mut tunnel, challenge) = knock(&address).await;
+    let mut flood = Vec::new();
+    for _ in 0..crate::affordable(super::door::MAX_STRANGERS) {
+        flood.push(TcpStream::connect(&address).await.unwrap());
+    }
+    // The door has taken them all once it answers a later caller.
+    knock(&address).await;
+    stream::say(&mut tunnel, &Hello::new(&secret(1), Some("alder"), challenge, Request::Park))
+        .await;
+    assert_eq!(stream::hear(&mut tunnel).await, Some(Reply::Admitted), "known issue 213");
+}
