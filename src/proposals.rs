@@ -125,8 +125,10 @@ fn differences(terms: &ProposedTerms) -> Vec<String> {
     lines.push(match &terms.forbidden {
         Some(cause) => format!("This bank's policy forbids them: {cause}"),
         None => format!(
-            "To approve them: tidewater approve {} --proposal {}",
-            terms.name, terms.proposal
+            "To approve them: tidewater approve {} --proposal {}{}",
+            terms.name,
+            terms.proposal,
+            terms.revision.map(|next| format!(" --revision {next}")).unwrap_or_default()
         ),
     });
     lines

@@ -172,7 +172,12 @@ fn table(header: &[&str], rows: impl Iterator<Item = Vec<String>>, numbers: usiz
 }
 
 fn describe_row(row: &ReportRow) -> Vec<String> {
-    let flags = [(row.breach, "breach"), (row.concentrated == Some(true), "concentrated")];
+    let is_blank = row.cell.is_none() && row.concentrated.is_none();
+    let flags = [
+        (row.breach, "breach"),
+        (row.concentrated == Some(true), "concentrated"),
+        (is_blank, "concentration not shown"),
+    ];
     let mut state: Vec<_> =
         flags.iter().filter(|(is, _)| *is).map(|(_, flag)| flag.to_string()).collect();
     state.extend(row.change.map(word));

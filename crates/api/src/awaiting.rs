@@ -55,6 +55,9 @@ pub struct ProposedTerms {
     pub opened: bool,
     /// If not, who has.
     pub approved_by: Vec<String>,
+    /// The revision that an approval needs, if this bank has decided on that name before.
+    #[serde(default)]
+    pub revision: Option<u64>,
     /// What they reveal and cost.
     pub explanation: Option<String>,
     /// Their likely slips.

@@ -38,6 +38,7 @@ function row(line) {
     line.breach && make("li.bad", "Breach"),
     line.change && make(`li.${CHANGE_TONES[line.change] ?? "faint"}`, capital(line.change)),
     line.concentrated && make("li.faint", "Concentrated"),
+    line.cell === null && line.concentrated === null && make("li.faint", "Concentration not shown"),
   ];
   const fields = [
     make("td", name(line.group)),
@@ -55,13 +56,13 @@ function row(line) {
 }
 
 // Says why there are no rows, and what else a search has found.
-function beyond({ warnings, rows, elsewhere }) {
+function beyond({ warnings, rows, elsewhere }, shown) {
   const { other_rows: others = 0, cells_within_limit: within = 0 } = elsewhere ?? {};
   const lack = warnings.find(({ kind }) => ABOUT_ROWS.includes(kind));
   if (lack) return lack.text;
   if (elsewhere && rows.length + others + within === 0) return "No cell or group in this night's catalogue has that text in its name.";
   return [
-    rows.length === 0 && "This choice has no rows.",
+    shown.length === 0 && "This choice has no rows.",
     others > 0 && `The search finds ${counted(others, "more row")} under "Every group and breach".`,
     within > 0 && `The search finds ${counted(within, "cell")} within the limit.`,
   ].filter(Boolean).join(" ");
@@ -70,7 +71,7 @@ function beyond({ warnings, rows, elsewhere }) {
 // `chosen` is the answer for the reader's choice of rows. If that had none, `report` has all that the search finds.
 export function findings(report, chosen) {
   if (!report.tally) return [];
-  const remark = beyond(chosen);
+  const remark = beyond(chosen, report.rows);
   return [
     remark && make("p.remark", remark),
     report.rows.length > 0 && make("table",

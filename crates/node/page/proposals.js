@@ -3,11 +3,14 @@
 import { ask } from "./api.js";
 import { byId, fill, make, utc } from "./shared.js";
 
-// The node compiles terms to compare them, so it is asked at once only when the status shows other ones.
-const REFRESH_MS = 30_000;
+// The node compiles terms to compare them. So unless the status shows other ones, the page rests this many times as long
+// as the last answer took.
+const REST = 10;
+const LEAST_REST_MS = 2000;
 
-let asked = { key: null, at: 0, isUnderWay: false };
+let asked = { key: null, due: 0, isUnderWay: false, isForbidden: false };
 let details = {};
+let cancelled = [];
 let redraw = () => {};
 
 const at = (seconds) => seconds === null ? "" : `, at ${utc(seconds * 1000)}`;
@@ -34,7 +37,7 @@ const upgrade = (quorum) => (proposed) => card(
 function comparison(read) {
   if (!read) return make("p.faint", details.error ?? "Reading them.");
   if (read.note) return make("p.faint", `Note: ${read.note}`);
-  const line = ({ what, count, examples }) => make("li", `${what} (${count}): ${examples.join("; ")}`);
+  const line = ({ what, count, examples }) => make("li.lines", `${what} (${count}): ${examples.join("; ")}`);
   const against = read.differences.length > 0 ? `Against ${read.compared_with}:` : `They are the same as ${read.compared_with}.`;
   return [
     read.compared_with ? make("p", against) : make("p.lines", read.explanation),
@@ -43,10 +46,14 @@ function comparison(read) {
   ];
 }
 
-const terms = (quorum) => ({ name, proposal, approved_by: banks }) => card(`Terms of ${name}`,
-  make("p", banks ? votes(banks, quorum) : "A quorum has opened it."),
-  comparison(details.terms?.find((read) => read.proposal === proposal)),
-  command(`approve ${name} --proposal ${proposal}`));
+const terms = (quorum) => ({ name, proposal, approved_by: banks, cutoff_unix_s: cutoff }) => {
+  const read = details.terms?.find((other) => other.proposal === proposal);
+  return card(`Terms of ${name}`,
+    make("p", banks ? votes(banks, quorum) : "A quorum has opened it."),
+    make("p", `Cut-off: ${cutoff ? utc(cutoff * 1000) : "manual"}`),
+    comparison(read),
+    command(`approve ${name} --proposal ${proposal}${read?.revision ? ` --revision ${read.revision}` : ""}`));
+};
 
 const order = (quorum) => ({ prefix, approved_by: banks, in_force: isInForce }) => card(`Standing terms of ${prefix}`,
   make("p", votes(banks, quorum)),
@@ -56,8 +63,8 @@ const publication = ({ prefix, revision, reviewed_by: banks, needed, objection }
   make("p", `It has ${banks.length} of the ${needed} reviews that it needs, and is not in force: ${objection}`),
   command(`schedule review ${prefix} --revision ${revision}`));
 
-const confirmation = ({ summary, person, asked_by: token, digest }) => card("Waiting for a second person",
-  make("p", `${person ?? token} asks to ${summary}.`), command(`confirm ${digest}`));
+const confirmation = ({ summary, person, asked_by: token, digest, details: change }) => card("Waiting for a second person",
+  make("p", `${person ?? token} asks to ${summary}.`), make("p.lines", change), command(`confirm ${digest}`));
 
 function unapprovedTerms(status) {
   const open = status.sessions.filter((session) => session.phase === "open" && !session.approved);
@@ -66,13 +73,18 @@ function unapprovedTerms(status) {
 }
 
 async function refresh(key) {
-  if (asked.isUnderWay || (key === asked.key && performance.now() - asked.at < REFRESH_MS)) return;
-  asked = { key, at: performance.now(), isUnderWay: true };
-  details = await ask("v1/proposals").catch((error) => ({ error: `They cannot be shown: ${error.message}.` }));
+  // The node audits each refusal of a right, so that is never repeated.
+  if (asked.isUnderWay || asked.isForbidden || (key === asked.key && performance.now() < asked.due)) return;
+  const began = performance.now();
+  asked.isUnderWay = true;
+  details = await ask("v1/proposals").catch(({ message, code }) => ({ error: `They cannot be shown: ${message}.`, code }));
   details.key = key;
-  asked.isUnderWay = false;
+  const due = performance.now() + Math.max(LEAST_REST_MS, REST * (performance.now() - began));
+  asked = { key, due, isUnderWay: false, isForbidden: details.code === "forbidden" };
   redraw();
 }
+
+export const isCancelled = (name) => cancelled.includes(name);
 
 export function showProposals(status) {
   const unapproved = unapprovedTerms(status);
@@ -81,6 +93,7 @@ export function showProposals(status) {
   const isListed = ({ proposal }) => details.key !== key || (details.terms?.some((read) => read.proposal === proposal) ?? true);
   redraw = () => {
     const { warnings, rosters, upgrades } = status.awaiting;
+    cancelled = unapproved.filter((own) => !isListed(own)).map(({ name }) => name);
     const parts = [
       ...warnings.map((text) => make("p.notice.bad", text)),
       ...rosters.map(roster(status.quorum)),

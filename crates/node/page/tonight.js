@@ -1,6 +1,7 @@
 // This bank's part in each night that is coming or under way.
 
 import { bookOf, whyUnknown } from "./details.js";
+import { isCancelled } from "./proposals.js";
 import { make, span, tile, utc } from "./shared.js";
 
 // With less time than this left, what this bank has yet to do is shown as a fault.
@@ -35,6 +36,7 @@ function urgency(night, { now_unix_ms }) {
 function approval(night, status, todo) {
   if (night.approved) return ["Approved", "good", night.phase === "approving" && "it awaits a quorum"];
   if (night.filed.includes(status.bank)) return ["Not approved here", "warn", "so this node cannot correct the book"];
+  if (night.cancelling?.includes(status.bank) || isCancelled(night.name)) return ["Cancelled", "plain", "by this bank"];
   if (night.phase !== "scheduled") return ["Not approved", todo, "so this bank cannot file"];
   if (night.error) return ["Not approved", "bad", "the standing order is held up"];
   return ["Scheduled", "plain", night.note ?? `from ${utc(night.approval_unix_s * 1000)}`];
@@ -57,6 +59,7 @@ function filing(night, status, todo) {
       : ["Awaited", todo, counts ? "an earlier book counts meanwhile" : "the book does not count yet"];
     return [["Submitted", todo, `revision ${later.revision} is being dealt`], awaited];
   }
+  if (later && isCorrectable(night, status)) return [["Not accepted", "bad", `submit revision ${later.revision} again`], receipt];
   if (later) return [["Too late", "bad", `revision ${later.revision} does not count`], receipt];
   if (counted) return [["Filed", "good", isCorrectable(night, status) && "it can still be corrected"], receipt];
   if (counts) return [["An earlier one counts", "warn", "this node cannot show which"], receipt];

@@ -11,7 +11,7 @@ use crate::{
     terms,
 };
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
-use tidewater_base::{Digest, Party};
+use tidewater_base::{Digest, Party, Revision};
 use tidewater_protocol::{
     Phase,
     decisions::Subject,
@@ -215,7 +215,9 @@ fn unapproved_terms(view: &NodeView, service: &Service) -> Vec<ProposedTerms> {
     let not_compared = |terms: ProposedTerms| {
         let note =
             format!("they are not compared here; `tidewater terms {}` does that", terms.name);
-        ProposedTerms { note: Some(note), ..terms }
+        let standing = view.engine.decisions.latest(&Subject::Approval(terms.name.clone()));
+        let revision = standing.and_then(|own| own.revision.next()).map(Revision::get);
+        ProposedTerms { note: Some(note), revision, ..terms }
     };
     awaited.map(not_compared).collect()
 }

@@ -231,8 +231,33 @@ impl Search {
     }
 }
 
+/// A name as it is typed on any keyboard. Unicode does not take the stroke off these letters, or part the joined ones.
 fn plain(text: &str) -> String {
-    text.to_lowercase().nfd().filter(|letter| !is_combining_mark(*letter)).collect()
+    let mut plain = String::with_capacity(text.len());
+    for letter in text.to_lowercase().nfd().filter(|letter| !is_combining_mark(*letter)) {
+        match letter {
+            'ø' => plain.push('o'),
+            'ł' => plain.push('l'),
+            'ı' => plain.push('i'),
+            'đ' | 'ð' => plain.push('d'),
+            'ß' => plain.push_str("ss"),
+            'æ' => plain.push_str("ae"),
+            'œ' => plain.push_str("oe"),
+            'þ' => plain.push_str("th"),
+            _ => plain.push(letter),
+        }
+    }
+    plain
+}
+
+/// Orders names as a list of firms does, whatever their case and accents.
+fn by_name(a: &str, b: &str) -> Ordering {
+    let lower = |byte: u8| byte.to_ascii_lowercase();
+    match a.is_ascii() && b.is_ascii() {
+        true => a.bytes().map(lower).cmp(b.bytes().map(lower)),
+        false => plain(a).cmp(&plain(b)),
+    }
+    .then_with(|| a.cmp(b))
 }
 
 /// The first so many of the lines that it is offered. Those that sort alike stay in the order in which they came.
@@ -279,7 +304,10 @@ fn order(sort: Option<Sort>, a: &Line, b: &Line) -> Ordering {
     };
     let chosen = match sort {
         None => Ordering::Equal,
-        Some(Sort::Name) => (&a.group, &a.cell).cmp(&(&b.group, &b.cell)),
+        Some(Sort::Name) => by_name(&a.group, &b.group).then_with(|| {
+            let [a, b] = [a, b].map(|line| line.cell.as_deref().unwrap_or_default());
+            by_name(a, b)
+        }),
         Some(Sort::Limit) => b.limit.cmp(&a.limit),
         Some(Sort::Own) => by_size(|line| line.own),
         Some(Sort::Use) => by_size(Line::limit_use),

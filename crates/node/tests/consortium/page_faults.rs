@@ -1,8 +1,13 @@
 //! The page is true and usable on a small screen, with long names and over a connection that drops.
 
-use crate::{browser::Browser, harness::*};
+use crate::{
+    browser::Browser,
+    control::{impose, secret_of, two_persons},
+    harness::*,
+};
 use serde_json::json;
-use tidewater_node::{Page, api::*};
+use tidewater_node::{Client, Page, api::*};
+use tidewater_program::library::Disclosure;
 
 /// Whether the top of an element is on the screen.
 fn is_in_view(browser: &Browser, selector: &str) -> bool {
@@ -109,4 +114,88 @@ fn the_page_outlasts_a_lost_connection_and_believes_nobody_who_takes_its_port() 
     browser.script(&format!("window.fetch = async () => Response.json({status})"));
     browser.shows("#fault", "This page has ended");
     assert!(!browser.text("body").contains("bank-000"));
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_blank_flag_is_marked_and_names_are_found_and_sorted_as_they_are_typed() {
+    let rows =
+        ["Straße", "acme", "Ørsted", "Łódź", "Işık"].map(|name| format!("{name}/fx,{name},500\n"));
+    let catalogue = format!("cell,group,limit\n{}", rows.concat());
+    let mut request = clearing("night", &catalogue);
+    request.program = clearing_job(&catalogue, Some(Disclosure::Groups), dollars(), None);
+    if let Program::Clearing { concentrated_above, .. } = &mut request.program {
+        *concentrated_above = Some("100.00".parse().unwrap());
+    }
+    let consortium = Consortium::found(4);
+    consortium.night(&request, "acme/fx,120\n");
+    let browser = Browser::open();
+    browser.visit(&consortium.banks[0]);
+    browser.shows("#summary", "in breach");
+    browser.act("#search", "value", "strasse");
+    browser.shows("#findings", "Straße/fx");
+    assert!(!browser.text("#findings").contains("has no rows"));
+
+    browser.click("#show option[value=groups]");
+    browser.click("#sort option[value=name]");
+    let retype = |text: &str| {
+        let input = "document.querySelector('#search')";
+        browser.script(&format!(
+            "{input}.value = '{text}'; {input}.dispatchEvent(new Event('input'))"
+        ));
+    };
+    for (typed, name) in [("orsted", "Ørsted"), ("lodz", "Łódź"), ("isik", "Işık"), ("", "acme")]
+    {
+        retype(typed);
+        browser.shows("#findings tbody tr", name);
+    }
+    browser.shows("#findings tbody tr:last-child", "Straße");
+    browser.shows("#findings tbody tr:last-child", "Concentration not shown");
+    assert!(!browser.text("#findings tbody tr").contains("Concentration"));
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn each_card_says_what_would_change_and_gives_a_command_that_works() {
+    let mut consortium = Consortium::found(4);
+    let noon = (tidewater_clock::unix().as_secs() / 86_400 + 2) * 86_400 + 43_200;
+    for (bank, cutoff) in [(0, None), (1, Some(noon)), (2, Some(noon + 3600))] {
+        let request = SessionRequest { cutoff_unix_s: cutoff, ..clearing("night", CATALOGUE) };
+        consortium.banks[bank].client().approve(&request).unwrap();
+    }
+    consortium.banks[1].client().approve(&clearing("unwanted", CATALOGUE)).unwrap();
+    let secret = secret_of(&consortium.banks[0], "anna", "anna");
+    impose(&mut consortium.banks[0], two_persons());
+    let (bank, browser) = (&consortium.banks[0], Browser::open());
+    browser.resize(1280, 800);
+    browser.visit(bank);
+    for text in ["12:00:00 UTC", "13:00:00 UTC", "--revision 2"] {
+        browser.shows("#proposals", text);
+    }
+    let top = |part| format!("document.querySelector('{part}').offsetTop");
+    assert_eq!(browser.script(&format!("return {} < {}", top("#tiles"), top("#awaiting"))), true);
+
+    drop(bank.client().cancel("unwanted"));
+    browser.shows("#tonight", "Cancelled");
+    let anna = Client::for_token(&bank.folder, &secret);
+    assert_eq!(code(anna.approve(&clearing("later", CATALOGUE))), Code::Unconfirmed);
+    let details = bank.client().confirmations().unwrap().remove(0).details;
+    browser.shows("#proposals", details.lines().next().unwrap().trim());
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+#[should_panic(expected = "known issue 282")]
+fn the_page_comes_back_after_its_tunnel_has_been_down_for_a_while() {
+    let consortium = Consortium::found(4);
+    let browser = Browser::open();
+    browser.visit(&consortium.banks[0]);
+    browser.shows("#tiles", "Ready");
+    browser.script(
+        "window.real = fetch; window.fetch = async () => { throw new TypeError('refused'); }",
+    );
+    eventually("the end", || browser.text("#fault").contains("has ended"));
+    browser.script("window.fetch = window.real");
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(browser.text("#tiles").contains("Ready"), "known issue 282");
 }
