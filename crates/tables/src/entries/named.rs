@@ -4,16 +4,18 @@
 //! amount can show what it is, weighed against the rows whose keys could as well be a total's.
 
 use super::{
-    runs::{Found, subtotals_throughout, sums_of_runs, total_of_all},
+    runs::{Found, bits_among, subtotals_throughout, sums_of_runs, total_of_all},
     subtotals::refusal,
-    unmarked::{beyond_chance, may_be_total},
+    unmarked::{ROUND_BITS, WAYS_BITS, beyond_chance, may_be_total},
 };
 use crate::{Error, ids::Ids, rows::Rows, secret::Wording, sheet::Sheet, sides::Signed};
 
 /// By how much the bar rises for a list of names, so that hardly any sound one is refused.
 const NAME_BITS: f32 = 7.0;
-/// The same for the first and the last row, where a grand total stands.
-const END_BITS: f32 = 1.0;
+/// By how much it falls for the first and the last row, which seldom total all others by chance.
+const END_BITS: f32 = 2.0;
+/// From this length on, a list is unlikely to have a row as large as all others together.
+const LONG_LIST: usize = 8;
 
 /// A table's rows that are not zero.
 #[derive(Default)]
@@ -70,23 +72,36 @@ impl Named {
         );
         let of_all = total_of_all(&self.amounts)
             .filter(|own| [0, len - 1].contains(&own.at) && open.contains(&own.at));
+        let of_all = of_all.map(|Found { at, bits }| {
+            let size = |amount: &i128| amount.unsigned_abs();
+            let is_largest = self.amounts.iter().all(|own| size(own) <= size(&self.amounts[at]));
+            let long = (len >= LONG_LIST && is_largest)
+                .then(|| bits_among(self.amounts[at], &self.amounts));
+            Found { at, bits: long.map_or(bits, |own| bits.max(own + WAYS_BITS)) }
+        });
         let is_marked = |at: &usize| self.wordings[*at] == Wording::Marked;
         let is_sum = |at: &usize| bits[*at] > 0.0 || self.echoes.binary_search(at).is_ok();
         // Firms may be called so too, and a few of them have round sums by chance.
         let (sums, others): (Vec<_>, Vec<_>) =
             open.iter().copied().filter(is_marked).partition(is_sum);
-        let marked = sums.first().copied().filter(|_| sums.len() >= others.len());
+        let is_sure = |at: &usize| {
+            sums.len() > 1
+                || len < LONG_LIST
+                || bits[*at] > ROUND_BITS
+                || of_all.is_some_and(|own| own.at == *at)
+        };
+        let marked = sums.first().copied().filter(|at| sums.len() >= others.len() && is_sure(at));
         // The only name among codes stands out as much, where it totals them all.
         let odd = of_all.filter(|_| open.len() == 1 && len > 3).map(|own| own.at);
         let choices = if open.len() * 2 < len { 0.0 } else { NAME_BITS };
-        let found = Vec::from_iter(open.iter().map(|&at| Found { at, bits: bits[at] }));
+        let found = Vec::from_iter(open.iter().map(|&at| Found { at, bits: bits[at] - WAYS_BITS }));
         // A pivot table repeats each key that has one row, in any language. Flags repeat by themselves.
         let echoes =
             Vec::from_iter(self.echoes.iter().copied().filter(|at| open.binary_search(at).is_ok()));
         let vary = echoes.iter().any(|at| self.amounts[*at] != self.amounts[echoes[0]]);
         let echoed = echoes.first().copied().filter(|_| vary && echoes.len() * 3 >= len);
         (marked.or(odd).or(echoed))
-            .or_else(|| beyond_chance(Vec::from_iter(of_all), 2, END_BITS))
+            .or_else(|| beyond_chance(Vec::from_iter(of_all), 2, -END_BITS))
             .or_else(|| beyond_chance(found, open.len(), choices))
     }
 }

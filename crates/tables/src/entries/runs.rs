@@ -209,6 +209,14 @@ pub(crate) fn rarity(sum: i128, run: &[i128], off: u128) -> f32 {
     (size as f32 / if is_luck { common } else { step } as f32).log2()
 }
 
+/// The bits of a total beyond what divides all of its rows. Unlike [`rarity`] it counts the small
+/// factors that the total shares with single rows, which among many rows is luck.
+pub(super) fn bits_among(total: i128, rows: &[i128]) -> f32 {
+    let own = units(total.unsigned_abs());
+    let common = rows.iter().fold(own, |step, row| common_step(units(row.unsigned_abs()), step));
+    (own as f32 / common as f32).log2()
+}
+
 /// The bits of an amount without its last zeros.
 pub(super) fn significant_bits(amount: i128) -> f32 {
     let own = units(amount.unsigned_abs());

@@ -30,11 +30,11 @@ const SURE_BITS: [f32; 2] = [9.0, 12.0];
 /// By how much it rises when the rows double.
 const RISE: f32 = 0.2;
 /// A run may lie above or below, and in the file or in the cell.
-const WAYS_BITS: f32 = 2.0;
+pub(super) const WAYS_BITS: f32 = 2.0;
 /// A sum's own bits suppose that about one row in 2 to this power has its sign and size.
 const USUAL_SIZE_BITS: f32 = 2.0;
 /// A sum with no more bits than this is round, and its size says nothing.
-const ROUND_BITS: f32 = 8.0;
+pub(super) const ROUND_BITS: f32 = 8.0;
 /// Totals of cells and groups, and sums that are not round, come by chance less often than their bits say. With this
 /// many more, they get under one sound book in a thousand refused, of each kind that was measured.
 const SLACK_BITS: f32 = 3.0;

@@ -144,6 +144,15 @@ fn a_row_of_totals_is_no_key_in_any_language() {
 }
 
 #[test]
+fn a_long_list_of_round_amounts_is_refused_only_with_its_total() {
+    let names = ["Ash", "Birch", "Elm", "All Star", "Fir", "Oak", "Pine", "Teak", "Yew", "Larch"];
+    let rows = names.iter().zip([10, 20, 50, 70, 250, 30, 100, 150, 50, 60]);
+    let rows = String::from_iter(rows.map(|(name, amount)| format!("{name},{amount}00\n")));
+    assert!(figures(format!("party,amount\n{rows}"), "").is_ok());
+    fails(figures(format!("party,amount\n{rows}Totaal,79000\n"), ""), "row of totals");
+}
+
+#[test]
 fn a_key_is_not_read_without_what_its_format_shows() {
     for format in [
         r"00\-00\-00",
