@@ -6,7 +6,7 @@ use crate::{
     currency::{check_known, check_symbol},
     days::Moment,
     decimal::is_number,
-    entries::{Demands, Entries},
+    entries::{Demands, Entries, Read},
     filter::set_date,
     is_clearing,
     job::{columns, map_columns},
@@ -17,7 +17,7 @@ use crate::{
     secret::Listing,
     sheet::outside::{check_above, check_unread, is_set_apart},
     sheet::{Sheet, Text, check_filters, decode_for, find, find_all, folder_columns},
-    words::is_name,
+    words::{is_faulty_amount, is_name},
 };
 use std::{ptr, slice};
 use tidewater_base::Digest;
@@ -191,11 +191,10 @@ fn read(
                 let public = public_places(other);
                 let goes_on = |rows: &Rows| {
                     let has_amount = rows.amounts().any(|at| !public.contains(&at));
-                    let may_be_row =
-                        || may_have_a_key(rows, keys) && !is_count(rows, axes, read.rows);
-                    axes > 0
-                        && has_amount
-                        && (is_entry(rows, keys, axes) || (!demands.was_filed && may_be_row()))
+                    let may_be_row = || may_have_a_key(rows, keys) && !read.is_counted_by(rows);
+                    let is_row =
+                        || is_entry(rows, keys, axes) || (!demands.was_filed && may_be_row());
+                    (axes > 0 && has_amount && is_row()) || is_faulty_entry(rows, keys, axes)
                 };
                 // Its own header may have the key's columns in other places.
                 let key = &columns(&input.array)[..axes];
@@ -217,14 +216,13 @@ fn read(
             // A nil return may be a bare header.
             if read.rows > 0 {
                 shape.check(sheet, &read.seen, demands.vouches_for(sheet))?;
-                book.seen.push(read.seen);
             }
             if !demands.vouches_for(sheet) {
                 let beside = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));
                 let needed: Vec<_> = beside.flat_map(|own| own.places.concat()).collect();
                 check_split(sheet, &needed, &public_places(sheet.text), shape.code_digits())?;
                 check_cut(sheet)?;
-                check_above(sheet, |rows| may_be_whole_entry(rows, keys, axes, read.rows))?;
+                check_above(sheet, |rows| may_be_whole_entry(rows, keys, axes, &read))?;
             }
             if read.rows == 0 {
                 check_nil_return(sheet, keys, read.notices)?;
@@ -238,6 +236,7 @@ fn read(
                 }
             }
             passed_over += read.notices;
+            book.seen.extend((read.rows > 0).then_some(read.seen));
         }
         let (totals, [read, aside]) = entries.finish()?;
         let unmatched = secret.filter(|_| aside.rows > 0);
@@ -384,15 +383,22 @@ fn is_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
             && keys.find(rows).is_some())
 }
 
-/// Whether a row has as many fields as a table's, with a number and what may be a secret key among them.
-/// Its columns may be others.
+/// Whether a row has its labels in their places, and an amount that would be refused.
+fn is_faulty_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
+    column > 0
+        && rows.fills_the_header()
+        && is_faulty_amount(rows.field(column))
+        && (0..column).all(|at| keys.fit(rows.field(at)).is_label())
+}
+
+/// Whether a row has a number and what may be a secret key, either in their places, or among as many
+/// fields as the table has.
 fn may_have_a_key(rows: &Rows, keys: &Keys) -> bool {
     let filled = || (0..rows.width()).filter(|at| rows.has_value(*at));
     let named = rows.sheet.fields.iter().filter(|name| !name.is_empty()).count();
     let is_key =
         |at| keys.fit(rows.at(at)) == Fit::Maybe && rows.amounts().any(|other| other != at);
-    let is_in_place = rows.fills_the_header()
-        && rows.is_amount(rows.sheet.places[rows.sheet.places.len() - 1][0]);
+    let is_in_place = rows.is_amount(rows.sheet.places[rows.sheet.places.len() - 1][0]);
     let is_joined = rows.sheet.secret.is_some_and(|column| rows.sheet.places[column].len() > 1);
     let has_key =
         || filled().any(is_key) || (is_joined && filled().count() > rows.amounts().count());
@@ -404,24 +410,20 @@ fn may_have_a_key(rows: &Rows, keys: &Keys) -> bool {
 fn may_be_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
     let amount = &*rows.number_at(rows.sheet.places[column][0]);
     is_entry(rows, keys, column)
+        || is_faulty_entry(rows, keys, column)
         || (rows.fills_the_header() && is_number(amount) && amount.contains(['.', ',']))
 }
 
 /// Tells `new/fx,900` from a detail that adjoins the header: a date, or the count of the table's rows.
-/// What may be a secret key need not adjoin it, and its 1 may be a flag.
-fn may_be_whole_entry(rows: &Rows, keys: &Keys, column: usize, count: u64) -> bool {
+/// What may be a secret key need not adjoin it.
+fn may_be_whole_entry(rows: &Rows, keys: &Keys, column: usize, read: &Read) -> bool {
     let amount = &*rows.number_at(rows.sheet.places[column][0]);
     let may_be_key = keys.may_name(rows);
-    let is_detail = is_count(rows, column, count)
-        || (count == 1 && amount == "1" && !may_be_key)
-        || Moment::of(amount, None).is_some();
+    let is_count =
+        if may_be_key { read.is_counted_by(rows) } else { amount.parse() == Ok(read.rows) };
+    let is_detail = is_count || Moment::of(amount, None).is_some();
     rows.fills_the_header()
         && is_number(amount)
         && !is_detail
         && (may_be_key || !is_set_apart(rows))
-}
-
-/// Whether a line's amount is the count of a table's rows, and no flag.
-fn is_count(rows: &Rows, column: usize, count: u64) -> bool {
-    count != 1 && rows.number_at(rows.sheet.places[column][0]).parse() == Ok(count)
 }

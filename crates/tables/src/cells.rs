@@ -33,7 +33,7 @@ pub(crate) enum FieldKind {
     Number(u8),
     /// Text beside which a format prints more, with the place of its [`FormatMarks`].
     Affixed(u8),
-    /// A workbook's date, and whether its format shows the day, the month and the year.
+    /// A workbook's date or time, and whether its format leaves out neither the day nor the year.
     Date { is_whole: bool },
     /// A stored integer or decimal, spelled likewise.
     Exact,
@@ -276,6 +276,7 @@ fn spell(value: &DataRef, format: NumberFormat, out: &mut String) -> Option<Fiel
         DataRef::DateTime(time) if time.as_f64() < 1.0 => {
             let (.., hour, minute, second, _) = time.to_ymd_hms_milli();
             append(out, format_args!("{hour:02}:{minute:02}:{second:02}"));
+            return Some(FieldKind::Date { is_whole: true });
         }
         DataRef::DateTime(moment) => {
             let (year, month, day, hour, minute, second, _) = moment.to_ymd_hms_milli();

@@ -50,6 +50,16 @@ pub(crate) struct Read {
     pub rows: u64,
     pub notices: u64,
     pub seen: Seen,
+    /// Whether that count could as well be a secret key's amount, since a row has one like it.
+    has_amounts_like_it: bool,
+}
+
+impl Read {
+    /// Whether a line outside the table has the count of its rows, as `Rows,12` has.
+    pub fn is_counted_by(&self, line: &Rows) -> bool {
+        let amount = line.number_at(line.sheet.places[line.sheet.places.len() - 1][0]);
+        amount.parse() == Ok(self.rows) && !self.has_amounts_like_it
+    }
 }
 
 /// What holds for all of a book's tables.
@@ -163,6 +173,7 @@ impl<'a, 'k> Entries<'a, 'k> {
         let may_have_sums = !is_vouched && sheet.reading().subtotals != Some(Subtotals::None);
         let mut rollups = Rollups::new(sheet, self.units.len(), may_have_sums);
         let (open, mut named) = (keys.open_column().filter(|_| may_have_sums), Named::default());
+        let (unit, mut least_whole) = (10i128.saturating_pow(array.scale), u128::MAX);
         let mut signs = Signs::default();
         // A file's last line states the totals of that file alone.
         let last = sheet.text.control.iter().map(|it| (it, "its last line"));
@@ -195,6 +206,9 @@ impl<'a, 'k> Entries<'a, 'k> {
             let origin = Origin { part: part as u32, offset: rows.offset as u32 };
             self.constants.check(rows, night)?;
             count += 1;
+            if sheet.secret.is_some() && amount.units % unit == 0 {
+                least_whole = least_whole.min((amount.units / unit).unsigned_abs());
+            }
             net = net.and_then(|it| it.checked_add(amount));
             if let Some(position) = position {
                 marks.note(rows, position, amount);
@@ -212,6 +226,9 @@ impl<'a, 'k> Entries<'a, 'k> {
                 let weight = i128::from(self.weights.hash_one(position) | 1);
                 let units = amount.round(Rounding::HalfEven).unwrap_or(amount.units);
                 digest = digest.wrapping_add(weight.wrapping_mul(units));
+            }
+            if position.is_none() {
+                named.note_aside(amount);
             }
             match position {
                 Some(position) => self.add_row(position, amount, origin),
@@ -261,7 +278,10 @@ impl<'a, 'k> Entries<'a, 'k> {
             names_currency: numbers.names_currency(),
             total_lines: rows.total_lines(),
         };
-        Ok(Read { rows: count + rows.left_out, notices: rows.notices, seen })
+        let count = count + rows.left_out;
+        let has_amounts_like_it =
+            least_whole <= 10 * u128::from(count) && i128::from(count) <= self.input.max / unit;
+        Ok(Read { rows: count, notices: rows.notices, seen, has_amounts_like_it })
     }
 
     /// A copy adds the same to every entry, however it was saved, sorted or summed up.

@@ -42,6 +42,17 @@ pub(crate) fn is_error(field: &str) -> bool {
         || field.strip_prefix("Err:").is_some_and(|code| code.parse::<u16>().is_ok())
 }
 
+/// Whether a field is an amount or a flag in a form that is not read, such as `$5`, `5 CR` or `TRUE`.
+pub(crate) fn is_faulty_amount(field: &str) -> bool {
+    let is_unit =
+        |word: &&str| word.len() <= 3 && word.bytes().all(|byte| byte.is_ascii_uppercase());
+    let bare = Vec::from_iter(field.split(' ').filter(|word| !is_unit(word))).join(" ");
+    let bare = bare.replace(is_currency_sign, "");
+    (bare != field && decimal::is_number(bare.trim()))
+        || is_error(field)
+        || ["true", "false"].iter().any(|flag| flag.eq_ignore_ascii_case(field))
+}
+
 pub(crate) fn is_total(text: &str) -> bool {
     let text = text.trim_matches([':', '*', '(', ')', '[', ']', '<', '>', '_', '=', '-', ' ']);
     text.starts_with(['t', 'T', 's', 'S', 'g', 'G'])

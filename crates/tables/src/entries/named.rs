@@ -4,14 +4,16 @@
 //! amount can show what it is, weighed against the rows whose keys could as well be a total's.
 
 use super::{
-    runs::{Found, bits_among, subtotals_throughout, sums_of_runs, total_of_all},
-    subtotals::refusal,
+    runs::{Found, bits_among, rarity, significant_bits, subtotals_throughout, sums_of_runs},
+    subtotals::{Sum, refusal},
     unmarked::{ROUND_BITS, WAYS_BITS, beyond_chance, may_be_total},
 };
-use crate::{Error, ids::Ids, rows::Rows, secret::Wording, sheet::Sheet, sides::Signed};
+use crate::{
+    Error, ids::Ids, rounding::Unrounded, rows::Rows, secret::Wording, sheet::Sheet, sides::Signed,
+};
 
 /// By how much the bar rises for a list of names, so that hardly any sound one is refused.
-const NAME_BITS: f32 = 7.0;
+const NAME_BITS: f32 = 1.0;
 /// By how much it falls for the first and the last row, which seldom total all others by chance.
 const END_BITS: f32 = 2.0;
 /// From this length on, a list is unlikely to have a row as large as all others together.
@@ -28,6 +30,8 @@ pub(super) struct Named {
     /// The rows that repeat the one above, with its key and one more word, as `Acme Total` does.
     echoes: Vec<usize>,
     last_key: String,
+    /// The sum of the rows that were set aside, which a grand total has too.
+    aside: i128,
 }
 
 impl Named {
@@ -49,6 +53,10 @@ impl Named {
         self.wordings.push(Wording::of(key));
     }
 
+    pub fn note_aside(&mut self, amount: Unrounded) {
+        self.aside = self.aside.wrapping_add(amount.fine());
+    }
+
     pub fn check(&self, sheet: &Sheet, column: usize, ids: &mut Ids) -> Result<(), Error> {
         if self.wordings.iter().all(|own| *own == Wording::Code) {
             return Ok(());
@@ -64,21 +72,34 @@ impl Named {
         first.map_or(Ok(()), |at| Err(refusal(sheet, sheet.places[column][0], self.offsets[at])))
     }
 
+    /// The evidence that the first or the last row has the net or the gross of all others.
+    fn grand_total(&self, at: usize) -> Option<Found> {
+        let (own, len) = (self.amounts[at], self.amounts.len());
+        let others = if at == 0 { &self.amounts[1..] } else { &self.amounts[..at] };
+        let sum =
+            |of: fn(i128) -> i128| others.iter().fold(0i128, |sum, it| sum.wrapping_add(of(*it)));
+        let net = sum(|it| it);
+        let mut sums = [net, net.wrapping_add(self.aside), sum(i128::wrapping_abs)].into_iter();
+        let sum = sums.find(|amount| Sum { rows: len as u32, amount: *amount }.is(own))?;
+        let is_largest = others.iter().all(|it| it.unsigned_abs() < own.unsigned_abs());
+        let bits = match len {
+            2 if sum == net => Some(significant_bits(own)).filter(|bits| *bits > ROUND_BITS)?,
+            LONG_LIST.. if is_largest => bits_among(own, others) + WAYS_BITS,
+            _ => rarity(own, others, sum.abs_diff(own)),
+        };
+        (bits > 0.0).then_some(Found { at, bits })
+    }
+
     /// `bits` has the evidence that each row sums a run. `lacks_id` says whether its other columns leave it open.
     fn first_total(&self, bits: &[f32], mut lacks_id: impl FnMut(usize) -> bool) -> Option<usize> {
         let len = self.amounts.len();
         let open = Vec::from_iter(
             (0..len).filter(|at| self.wordings[*at] != Wording::Code && lacks_id(*at)),
         );
-        let of_all = total_of_all(&self.amounts)
-            .filter(|own| [0, len - 1].contains(&own.at) && open.contains(&own.at));
-        let of_all = of_all.map(|Found { at, bits }| {
-            let size = |amount: &i128| amount.unsigned_abs();
-            let is_largest = self.amounts.iter().all(|own| size(own) <= size(&self.amounts[at]));
-            let long = (len >= LONG_LIST && is_largest)
-                .then(|| bits_among(self.amounts[at], &self.amounts));
-            Found { at, bits: long.map_or(bits, |own| bits.max(own + WAYS_BITS)) }
-        });
+        let ends = open.first().into_iter().chain(open.last());
+        // Two rows with one amount show a total only if the other has a code.
+        let ends = ends.filter(|at| [0, len - 1].contains(at) && (len > 2 || open.len() < len));
+        let of_all = ends.copied().find_map(|at| self.grand_total(at));
         let is_marked = |at: &usize| self.wordings[*at] == Wording::Marked;
         let is_sum = |at: &usize| bits[*at] > 0.0 || self.echoes.binary_search(at).is_ok();
         // Firms may be called so too, and a few of them have round sums by chance.
@@ -92,7 +113,7 @@ impl Named {
         };
         let marked = sums.first().copied().filter(|at| sums.len() >= others.len() && is_sure(at));
         // The only name among codes stands out as much, where it totals them all.
-        let odd = of_all.filter(|_| open.len() == 1 && len > 3).map(|own| own.at);
+        let odd = of_all.filter(|_| open.len() == 1).map(|own| own.at);
         let choices = if open.len() * 2 < len { 0.0 } else { NAME_BITS };
         let found = Vec::from_iter(open.iter().map(|&at| Found { at, bits: bits[at] - WAYS_BITS }));
         // A pivot table repeats each key that has one row, in any language. Flags repeat by themselves.

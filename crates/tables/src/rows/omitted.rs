@@ -8,7 +8,7 @@ use crate::{
     filter::{Match, UNORDERED},
     secret::DIVIDER,
     source::line_ends,
-    words::{is_total, is_year},
+    words::{is_faulty_amount, is_total, is_year},
 };
 
 /// The most notices below a table.
@@ -146,12 +146,20 @@ impl Rows<'_> {
         let has_two_ends = |text: &str| {
             let is_row = |(key, rest): (&str, &str)| match fit(bare(key)) {
                 Fit::No => false,
-                Fit::Maybe => !rest.starts_with(' ') && is_number(bare(rest)),
+                Fit::Maybe => {
+                    !rest.starts_with(' ')
+                        && (is_number(bare(rest)) || is_faulty_amount(bare(rest)))
+                }
                 Fit::Alike | Fit::Listed => rest.contains(char::is_numeric),
             };
             let halves =
                 SEPARATORS.iter().flat_map(|it| [text.split_once(*it), text.rsplit_once(*it)]);
+            // Cents tell `Acme 9.00` from `Page 9`.
+            let has_cents =
+                |(_, last): &(&str, &str)| matches!(last.as_bytes(), [.., b'.' | b',', _, _]);
+            let spaced = text.rsplit_once(' ').filter(has_cents).filter(|it| is_number(it.1));
             halves.flatten().any(|(one, other)| is_row((one, other)) || is_row((other, one)))
+                || spaced.is_some_and(is_row)
         };
         (is_named && self.has_amount())
             || labels().any(is_label)

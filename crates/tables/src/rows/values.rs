@@ -61,7 +61,9 @@ impl Rows<'_> {
         let (marks, field) = (self.marks_at(place)?, self.at(place));
         match self.kind_at(place) {
             FieldKind::Affixed(_) => Some(marks.picture.of_text(field)),
-            _ => marks.pad(field).or_else(|| marks.picture.of_number(field)),
+            _ => {
+                marks.pad(field).or_else(|| marks.picture.of_number(field.trim_start_matches('-')))
+            }
         }
     }
 

@@ -19,17 +19,24 @@ pub(super) struct Likeness {
     shapes: HashSet<String>,
     /// Whether a key may be a mere name, as one of them is.
     has_names: bool,
+    has_parts: bool,
 }
 
 impl Likeness {
     pub fn of<'a>(keys: impl Iterator<Item = &'a str> + Clone) -> Self {
         let has_names = keys.clone().next().is_none() || keys.clone().any(|key| !has_digit(key));
-        Self { shapes: keys.filter(|key| has_digit(key)).map(shape).collect(), has_names }
+        let has_parts = keys.clone().any(|key| key.contains(DIVIDER));
+        Self {
+            shapes: keys.filter(|key| has_digit(key)).map(shape).collect(),
+            has_names,
+            has_parts,
+        }
     }
 
     pub fn fit(&self, text: &str, kind: KeyKind) -> Fit {
         let is_title = text.ends_with(':') || text.split(DIVIDER).any(is_total);
         let is_long = || text.matches(char::is_alphanumeric).count() >= LEAST_CODE;
+        let is_date = |text| Moment::of(text, None).is_some_and(|it| !it.may_be_code);
         match (Cleaned::of_field(text, kind), kind) {
             (Err(KeyFlaw::Missing), _) => Fit::No,
             _ if is_title => Fit::No,
@@ -39,7 +46,14 @@ impl Likeness {
             }
             (_, KeyKind::Lei | KeyKind::Iban) => Fit::No,
             _ if self.shapes.contains(&shape(text)) => Fit::Alike,
-            _ if Moment::of(text, None).is_some_and(|it| !it.may_be_code) => Fit::No,
+            _ if is_date(text) => Fit::No,
+            _ if self.has_parts
+                && text
+                    .rsplit_once(DIVIDER)
+                    .is_some_and(|(_, last)| is_id(last) && !is_date(last)) =>
+            {
+                Fit::Alike
+            }
             _ if self.has_names || has_digit(text) || text.contains(DIVIDER) => Fit::Maybe,
             _ => Fit::No,
         }
@@ -48,6 +62,11 @@ impl Likeness {
 
 fn has_digit(text: &str) -> bool {
     text.contains(char::is_numeric)
+}
+
+/// Whether a key's part is like `INV-1001`.
+fn is_id(part: &str) -> bool {
+    has_digit(part) && !part.contains(' ')
 }
 
 /// Whether text has no word, though it may be printed in groups of four.
@@ -88,9 +107,10 @@ pub(crate) enum Wording {
 impl Wording {
     pub fn of(key: &str) -> Self {
         let last = key.rsplit(DIVIDER).next().unwrap_or(key).trim();
-        if has_digit(last) && !last.contains(' ') {
+        let says_total = || last.split(|c: char| !c.is_alphabetic()).any(is_total);
+        if is_id(last) && !says_total() {
             Self::Code
-        } else if key.split(DIVIDER).any(|part| mark(part.trim()).is_some()) {
+        } else if says_total() || key.split(DIVIDER).any(|part| mark(part.trim()).is_some()) {
             Self::Marked
         } else {
             Self::Name

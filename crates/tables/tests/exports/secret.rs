@@ -76,15 +76,24 @@ fn listed(keys: &[&str]) -> String {
 fn a_key_outside_the_table_is_not_left_out() {
     for (kind, [one, other, last]) in KINDS {
         let table = format!("party,amount\n{one},1\n{other},1\n");
-        for further in
-            [format!("{last},1"), format!("party,Exposure\n{last},1"), format!("1,{last}")]
-        {
+        for further in [
+            format!("{last},1"),
+            format!("party,Exposure\n{last},1"),
+            format!("1,{last}"),
+            format!("{last},2,note"),
+        ] {
             fails(read(kind, workbook(&[&table, &further]), ""), "would be left out");
         }
         fails(read(kind, format!("{last},1\n\n{table}"), ""), "header is on line 3");
         fails(read(kind, format!("{last},1\nparty,amount\n{one},1\n"), ""), "header is on line 2");
+        let table = table.replace(",1\n", ",70.25\n");
         let notes = "Notes\nExported by,Treasury\nRows,2\n2030-01-30,17";
         assert!(read(kind, workbook(&[&format!("Our list\nRows,2\n{table}"), notes]), "").is_ok());
+    }
+    for faulty in ["$900", "900 CR", "TRUE"] {
+        let (table, row) = (listed(&IBANS[..1]).replace('"', ""), format!("{},{faulty}", IBANS[1]));
+        fails(read("iban", workbook(&[&table, &row]), ""), "would be left out");
+        fails(read("iban", format!("{row}\n\n{table}"), ""), "header is on line 3");
     }
     let table = "Seller,Number,amount\nAcme,1001,5\n";
     for further in ["Zenith,A-7,5", "Number,Seller,Sum\nA-7,Zenith,5"] {
@@ -96,7 +105,9 @@ fn a_key_outside_the_table_is_not_left_out() {
 fn a_last_row_with_a_faulty_amount_is_no_footer() {
     for (kind, [one, other, last]) in KINDS {
         let table = format!("party,amount\n{one},50.50\n{other},73.25\n");
-        for rest in [",$900.00", ",900.00 CR", ",#N/A", ",TRUE", ";900.00", "\t900"] {
+        for rest in
+            [",$900.00", ",900.00 CR", ",#N/A", ",TRUE", ";900.00", "\t900", ";$900", " 900.00"]
+        {
             let book = format!("{table}{last}{rest}\nTotal,1023.75\n");
             fails(read(kind, book, "footer skip"), "line 4");
         }
@@ -130,10 +141,17 @@ fn a_row_of_totals_is_no_key_in_any_language() {
     for pivot in [
         "Acme A,100\nAcme B,200\nAcme Total,300\nOrbit,40\n",
         "Acme,100\nAcme Total,100\n",
+        "I-1,1204.17\nErgebnis,1204.17\n",
+        "I-1,1\nI-2,1\nErgebnis,2\n",
+        "I-1,1204.17\nI-2,310.66\nTotal-2030,1514.83\n",
+        "I-1,1204.17\nI-2,-310.66\nI-3,77.09\nBrutto,1591.92\n",
+        "Ash,1204.17\n,310.66\nOak,77.09\nErgebnis,1591.92\n",
+        "Ash,1204.17\nElm,310.66\nOak,77.10\nZwischen,1591.93\nEnde,1591.93\n",
         "4711,100\n4711 Ergebnis,100\n4712,250\n4712 Ergebnis,250\n",
         "I-1,1204.17\nI-2,310.66\nNord Ergebnis,1514.83\nI-3,77.09\nI-4,15.51\nI-5,4.99\n",
     ] {
-        fails(figures(format!("party,amount\n{pivot}"), ""), "row of totals");
+        let read = figures(format!("party,amount\n{pivot}"), "");
+        assert!(read.is_err_and(|error| error.contains("row of totals")), "{pivot}");
         assert!(figures(format!("party,amount\n{pivot}"), "subtotals none").is_ok());
     }
     for sound in
