@@ -5,6 +5,7 @@
 
 use crate::gaps::Gaps;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+use rustix::process::{Resource, getrlimit};
 use std::{
     ptr,
     sync::{Mutex, MutexGuard, PoisonError},
@@ -47,8 +48,8 @@ impl Pool {
             }
         }
         let mapped: usize = regions.iter().map(|region| region.len).sum();
-        let mut sizes =
-            [mapped.max(FIRST_REGION), SCARCE_REGION, 0].map(|it| it.max(len)).into_iter();
+        let ample = if is_limited() { SCARCE_REGION } else { mapped.max(FIRST_REGION) };
+        let mut sizes = [ample, SCARCE_REGION, 0].map(|it| it.max(len)).into_iter();
         let Some(mut region) = sizes.find_map(Region::map) else { return ptr::null_mut() };
         let block = region.take(len);
         regions.push(region);
@@ -86,6 +87,11 @@ impl Pool {
     fn lock(&self) -> MutexGuard<'_, Vec<Region>> {
         self.regions.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Whether the process has a limit that counts what is mapped, even if it is never touched.
+fn is_limited() -> bool {
+    [Resource::As, Resource::Data].into_iter().any(|it| getrlimit(it).current.is_some())
 }
 
 impl Region {
