@@ -105,16 +105,19 @@ impl Room {
         }
     }
 
+    /// Whether a session is on this disk. One that it leaves out is not, unless it had stored some of its books by then.
+    fn takes_disk(&self, cx: &Cx, session: &Session) -> bool {
+        let has_stored = |it: &Dealing| (it.acks - it.seeded).contains(cx.me);
+        self.has(session) || session.avss.dealings.values().any(has_stored)
+    }
+
     /// What the sessions leave of this disk, and how much more of that a usual night would take. From a party
     /// that has the budget, the ledger keeps them away.
     pub fn left_for_kept(&self, cx: &Cx, disk: u64) -> (u64, u64) {
         if cx.ledger.budget.bytes(cx.committee).is_some_and(|budget| budget <= disk) {
             return (disk, 0);
         }
-        // One that it leaves out takes none, unless it had stored some of its books by then.
-        let has_stored = |it: &Dealing| (it.acks - it.seeded).contains(cx.me);
-        let sessions = cx.ledger.sessions.values();
-        let own = sessions.filter(|it| self.has(it) || it.avss.dealings.values().any(has_stored));
+        let own = cx.ledger.sessions.values().filter(|it| self.takes_disk(cx, it));
         let taken = own.map(|session| {
             let run = if self.has(session) { session.to_run(cx.committee) } else { 0 };
             session.charge(cx.committee).saturating_add(run)
@@ -136,13 +139,18 @@ impl Room {
             resources.disk.filter(|disk| *disk < budget).map(|disk| disk.max(approved));
         // Refills at most double what the ledger has given out, so a disk that holds that needs no look at each session.
         let small_disk = small_disk.filter(|disk| *disk < ledger.budget.used.saturating_mul(2));
-        let charges =
-            small_disk.map_or(0, |_| ledger.charges(committee).saturating_sub(self.left_out));
+        // A session that is not on this disk takes only its terms.
+        let taken = |session: &Session| match self.takes_disk(cx, session) {
+            true => session.charge(committee),
+            false => session.terms.disk.empty,
+        };
+        let on_disk = small_disk.iter().flat_map(|_| ledger.sessions.values());
+        let taken = BTreeMap::from_iter(on_disk.map(|session| (session.id, taken(session))));
+        let own = ledger.kept.charge().saturating_sub(self.left_out) + taken.values().sum::<u64>();
         let fits = |holders: &[&Claim], refills: u64| {
-            let rest = |it: &&Claim| it.session.terms.disk.whole() - it.session.charge(committee);
-            small_disk.is_none_or(|disk| {
-                charges + holders.iter().map(rest).sum::<u64>() + refills <= disk
-            })
+            let rest = |it: &&Claim| it.session.terms.disk.whole() - taken[&it.session.id];
+            small_disk
+                .is_none_or(|disk| own + holders.iter().map(rest).sum::<u64>() + refills <= disk)
         };
 
         claims.sort_by_cached_key(|it| it.session.rank(committee));
@@ -176,14 +184,17 @@ impl Room {
         let cramped = small_disk.and_then(|disk| {
             let is_held = |session: &Session| holders.iter().any(|it| it.session.id == session.id);
             let (mut own_books, mut least) = (0, refilled);
+            let mut with_books = ledger.charges(committee).saturating_sub(self.left_out) + refilled;
             for session in ledger.sessions.values() {
                 let needs = session.terms.disk;
                 let own = Footprint::stored(ring::bytes(&session.terms.shared) as u64);
                 own_books += if is_held(session) { 0 } else { own };
                 least += if is_held(session) { needs.whole() } else { needs.empty };
+                with_books +=
+                    if is_held(session) { needs.whole() - session.charge(committee) } else { 0 };
             }
             let space = if least + own_books <= disk { Space::OwnBook } else { Space::Nothing };
-            (!fits(&holders, refilled)).then_some(space)
+            (with_books > disk).then_some(space)
         });
         let holders = holders.iter().map(|it| it.session.id).collect();
         self.settle(cx, holders, refills, cramped);

@@ -244,3 +244,18 @@ fn a_late_night_and_the_next_both_run_on_the_disk_that_one_is_admitted_to() -> O
     }
     Ok(())
 }
+
+#[test]
+fn a_night_of_which_a_small_party_has_nothing_does_not_keep_it_from_the_first() -> Outcome {
+    let mut scenario = nights(&[(200, 10), (1200, 10)]);
+    scenario.nights.iter_mut().for_each(|night| night.banks[0].books.clear());
+    scenario.nights[1].banks[0].approves = None;
+    let mut world = on_least_disks(scenario, set([0]), 0);
+    world.play([Step::Crash(set([0]))])?;
+    world.run_for(seconds(100))?;
+    assert_eq!([0, 1].map(|night| world.session(night).unwrap().accepted().count()), [3, 3]);
+    world.play([Step::Restart(set([0]))])?;
+    world.run_for(seconds(60))?;
+    world.play([Step::Crash(set([3]))])?;
+    run_to_result(&mut world, 0)
+}
