@@ -18,7 +18,8 @@ pub struct Error {
 }
 
 impl Error {
-    pub(crate) fn new(line: u32, cause: impl Into<String>) -> Self {
+    /// A fault on this line, or on the first if it is in the job as a whole.
+    pub fn new(line: u32, cause: impl Into<String>) -> Self {
         Self { line, cause: cause.into(), span: None }
     }
 

@@ -1,13 +1,12 @@
 //! Made-up tables, with which a program compiles before its own are known.
 
+use crate::limits::MAX_ENTRIES;
 use crate::{Error, FILER_AXIS, Filer, Job, MEMBER_AXES, declarations, kept, syntax};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::PublicKey;
 
 /// The labels of an axis, beside those that the program quotes.
 const LABELS: usize = 4;
-/// The most entries that one made-up table may have.
-const MAX_ENTRIES: usize = 1 << 22;
 
 /// A job of this program, with a few labels on each axis and 1 in each parameter. Its plan can
 /// say who learns each output. It says nothing of the costs, and some programs do not compile with it.

@@ -1,5 +1,6 @@
 //! A member's own side of its sessions: what its bank asked for, its books, and its room for them.
 
+mod admission;
 pub(crate) mod desk;
 pub(crate) mod filing;
 pub(crate) mod proposals;

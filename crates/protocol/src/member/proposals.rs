@@ -10,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, PartySet};
-use tidewater_program::{Allowance, Error, Plan, admit, compile_within};
+use tidewater_program::Plan;
 
 const MAX_SOUGHT: usize = 4;
 
@@ -24,24 +24,6 @@ pub(crate) struct Proposals {
     pursuits: BTreeMap<Digest, Pursuit>,
     /// The proposals that the bank has asked to see, newest first.
     pub sought: Vec<Digest>,
-}
-
-impl Limits {
-    /// The plan of a proposal that has been approved.
-    pub fn compile(&self, proposal: &Proposal, banks: usize) -> Result<Plan, Error> {
-        compile_within(proposal.job.clone(), banks, self.allowance(proposal))
-            .map(|plan| plan.with_long_books(self.long_books))
-    }
-
-    /// The same plan, if these members may approve the proposal.
-    pub fn admit(&self, proposal: &Proposal, members: &[String]) -> Result<Plan, Error> {
-        admit(proposal.job.clone(), members, self.allowance(proposal))
-            .map(|plan| plan.with_long_books(self.long_books))
-    }
-
-    fn allowance(&self, proposal: &Proposal) -> Allowance {
-        if proposal.cold { self.bundles.when_cold() } else { self.bundles }
-    }
 }
 
 impl Proposals {

@@ -3,7 +3,8 @@
 use super::{
     day::Day, documents::Document, publishing::Publishing, state::Candidate, terms::StandingTerms,
 };
-use crate::{Cutoff, HOLIDAY_NOTICE_DAYS, Limits, MAX_HOLIDAYS, Proposal};
+use crate::{Cutoff, HOLIDAY_NOTICE_DAYS, Limits, MAX_HOLIDAYS, Proposal, orders::session_name};
+use jiff::civil::{Date, Time};
 use std::collections::BTreeSet;
 use tidewater_program::{Footprint, Job};
 
@@ -28,8 +29,10 @@ impl Candidate {
             terms.inherit(&earlier.read()?, carried.is_contested)?;
         }
         let needs = |job: Job| {
-            let (name, job) = (terms.prefix.clone(), job.into());
-            let night = Proposal { name, job, cutoff: Cutoff::Manual, cold: terms.cold };
+            // No night of the series has a longer name or cut-off.
+            let name = session_name(&terms.prefix, Date::MAX, Some(Time::MAX));
+            let cutoff = Cutoff::At(u64::MAX);
+            let night = Proposal { name, job: job.into(), cutoff, cold: terms.cold };
             let plan = limits.admit(&night, members);
             let plan = plan.map_err(|error| format!("its job cannot run: {}", error.cause))?;
             Ok::<_, String>(plan.footprint().when(terms.cold))

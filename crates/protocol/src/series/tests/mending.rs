@@ -42,3 +42,33 @@ fn a_member_catches_up_only_with_the_listed_tables_that_a_quorum_has() {
     turn(&mut station, &rig, &mut editor);
     assert!(editor.is_current(&rig.bench.ledger));
 }
+
+/// The clearing job's tables, with these cells in groups of 4,000.
+fn catalogue(cells: Range<usize>, width: usize) -> Job {
+    let groups = (0..cells.len().div_ceil(4000)).map(|at| format!("g{at}")).collect();
+    let group_of = (0..cells.len() as u32).map(|at| at / 4000).collect();
+    let (limits, cells) = (vec![100; cells.len()], cells.map(|at| format!("{at:0width$}")));
+    library::clearing(Disclosure::Alerts, cells.collect(), groups, group_of, limits)
+}
+
+/// Why a publication needs a review that replaces so many of these reviewed cells. A night keeps those too.
+fn objection_to_churn(cells: usize, replaced: usize, width: usize) -> String {
+    let mut rig = Rig::new(terms(Disclosure::Alerts, "limits,cells"));
+    rig.order(0..7, Some(&catalogue(0..cells, width)));
+    let candidate = rig.series().candidate().unwrap().digest();
+    let checked = Vote::Checked { candidate, granted: [].into(), takes_publication: true };
+    assert_eq!(rig.cast(0..5, checked), []);
+    rig.offer(&catalogue(replaced..cells + replaced, width), &[]).unwrap_err()
+}
+
+#[test]
+fn a_publication_needs_a_review_if_no_book_could_be_read_for_its_night() {
+    let cause = objection_to_churn(tidewater_program::limits::MAX_ENTRIES, 1, 1);
+    assert!(cause.contains("4194305 entries"), "{cause}");
+}
+
+#[test]
+fn a_publication_needs_a_review_if_its_nights_terms_would_be_too_long() {
+    let cause = objection_to_churn(1_000_000, 50_000, 255);
+    assert!(cause.contains("at most 256 MiB"), "{cause}");
+}
