@@ -6,11 +6,11 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use tidewater_base::{Disk, Mendable, PublicKey, Table, codec};
+use tidewater_base::{Disk, Mendable, PublicKey, Table};
 use tidewater_program::Reader;
 use tidewater_protocol::{
-    Proposal,
     archive::{CERTIFICATES, EXPIRED, LISTING, PROPOSALS},
+    without_tables,
 };
 
 const KNOWN_READERS: Table<(), KnownReaders, Mendable> = Table::public("known-readers", 1);
@@ -39,7 +39,7 @@ pub(crate) fn learn(hub: &Hub) -> Result<KnownReaders, Problem> {
         };
         let terms = hub.transact(terms)?;
         known.missing.extend(terms.is_none().then_some(index));
-        if let Some(proposal) = terms.flatten().and_then(|it| codec::decode::<Proposal>(&it)) {
+        if let Some(proposal) = terms.flatten().and_then(|it| without_tables(&it)) {
             known.keys.extend(Reader::all_of(&proposal.job).map(|reader| reader.key.signing));
         }
     }

@@ -40,7 +40,7 @@ pub(crate) async fn of(
             });
             let (filed, banks) = (filed.await?.ok_or_else(unknown)?, service.banks());
             in_turn(move || {
-                let job = proposals::stored(&hub, proposal)?.ok_or_else(unknown)?.job;
+                let job = proposals::stored_bare(&hub, proposal)?.ok_or_else(unknown)?.job;
                 Ok(Unfiled { banks, filers: filers_but(&job, |seat| filed.contains(&seat)) })
             })
             .await?

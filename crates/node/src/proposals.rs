@@ -5,14 +5,16 @@ use crate::{
     hub::{Hub, NodeView, blocking, unix_ms},
     names::check_name,
     queries::name_nights,
+    resources::too_heavy,
     results::undecodable,
 };
+use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Revision};
 use tidewater_program::{Footprint, Job, Plan, declarations, library};
 use tidewater_protocol::{
     Command, Input, Limits, Missing, Proposal, Refusal, Resources, archive::PROPOSALS,
-    decisions::Decision,
+    decisions::Decision, without_tables,
 };
 use tidewater_tables::{
     Error, Source, THE_PROGRAM, check_limits_currency, clearing_with_readers, lookalikes,
@@ -280,11 +282,20 @@ fn may_be_used(view: &NodeView, name: &str) -> bool {
     is_fetching && is_unlisted && !is_proposed && view.session(name).is_none()
 }
 
-/// A proposal that is on this node's disk. A damaged one is dropped, and the scrub fetches it again.
+/// A proposal that is on this node's disk, unless it is too heavy for the node's memory.
 pub(crate) fn stored(hub: &Hub, digest: Digest) -> Result<Option<Proposal>, Problem> {
+    let decode =
+        |it: Bytes| hub.headroom().proposal(&it).map_err(too_heavy)?.ok_or_else(undecodable);
+    encoded(hub, digest)?.map(decode).transpose()
+}
+
+/// The same [without its tables](without_tables), which any node can read.
+pub(crate) fn stored_bare(hub: &Hub, digest: Digest) -> Result<Option<Proposal>, Problem> {
+    encoded(hub, digest)?.map(|it| without_tables(&it).ok_or_else(undecodable)).transpose()
+}
+
+/// A proposal's bytes. A damaged one is dropped, and the scrub fetches it again.
+pub(crate) fn encoded(hub: &Hub, digest: Digest) -> Result<Option<Bytes>, Problem> {
     // A long one is slow to decode, and the engine needs the archive meanwhile.
-    let encoded = hub.transact(|disk| PROPOSALS.salvage_bytes(disk, &digest))?;
-    encoded
-        .map(|encoded| tidewater_base::codec::decode(&encoded).ok_or_else(undecodable))
-        .transpose()
+    hub.transact(|disk| PROPOSALS.salvage_bytes(disk, &digest))
 }

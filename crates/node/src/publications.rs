@@ -16,7 +16,7 @@ use std::{
 use tidewater_base::{Digest, PublicKey, Revision};
 use tidewater_program::{Job, Status as Counting, declarations, library::level};
 use tidewater_protocol::{
-    Cutoff, MAX_HOLIDAYS, MAX_PUBLICATIONS, MAX_TABLES, Proposal, Refusal, Rejected,
+    Cutoff, Heft, MAX_HOLIDAYS, MAX_PUBLICATIONS, MAX_TABLES, Proposal, Refusal, Rejected,
     series::{Command, Day, Document, Listed, Series, Signed, Signer, TermsId, Vote},
 };
 use tidewater_tables::{differences, job_files};
@@ -209,6 +209,9 @@ pub(crate) async fn carry(
     let (own, name, terms, copy) =
         (hub.clone(), prefix.to_owned(), series.terms.digest, tables.clone());
     blocking(move || {
+        // Another member may have the memory for them.
+        let admitted = own.headroom().admit(Heft::of_tables(&copy.0));
+        admitted.map_err(|cause| Problem::new(Code::Unavailable, cause))?;
         // The ledger says what is wrong with tables that cannot be read.
         let Ok(given) = copy.tables() else { return Ok(()) };
         crate::schedule::check_groups(&own, &name, &standing_terms(&own, terms)?.job.source, &given)
@@ -389,6 +392,7 @@ pub(crate) async fn read(
 /// Compares published tables with the reviewed ones, and gives their job too.
 fn compare(hub: &Hub, of: Compared, banks: &[String]) -> Result<(Comparison, Arc<Job>), Problem> {
     let (_, terms, new, old) = of;
+    weigh_tables(hub, [new].into_iter().chain(old))?;
     let (mut terms, published) = (standing_terms(hub, terms)?, tables(hub, new)?);
     terms.check_shape(&published).map_err(Problem::invalid)?;
     // A review takes the tables whole, so they are shown with no guard.
@@ -416,6 +420,16 @@ fn compare(hub: &Hub, of: Compared, banks: &[String]) -> Result<(Comparison, Arc
         Comparison { of, needs, effect, warnings, differences: changes(&before, &job, banks) },
         job,
     ))
+}
+
+/// Refuses tables that the node lacks the memory to work on together.
+fn weigh_tables(hub: &Hub, digests: impl Iterator<Item = Digest>) -> Result<(), Problem> {
+    let heft = |digest| {
+        let tables = hub.transact(|disk| Document::load(disk, digest))?;
+        Ok(tables.map(|it| Heft::of_tables(&it.0)).unwrap_or_default())
+    };
+    let heft = BTreeSet::from_iter(digests).into_iter().map(heft).sum::<Result<_, Problem>>()?;
+    hub.headroom().admit(heft).map_err(crate::resources::too_heavy)
 }
 
 fn changes(old: &Job, new: &Job, banks: &[String]) -> Vec<Difference> {

@@ -7,7 +7,7 @@ use crate::{
 use rustix::process::{Resource, getrlimit};
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 use tidewater_base::Roster;
-use tidewater_protocol::Resources;
+use tidewater_protocol::{Resources, TooHeavy};
 
 /// The node's resources now. What `roster`'s sessions already hold on the disk counts as theirs to use.
 pub(crate) fn measure(folder: &Folder, config: &Config, roster: &Roster) -> Resources {
@@ -18,12 +18,23 @@ pub(crate) fn measure(folder: &Folder, config: &Config, roster: &Roster) -> Reso
     let allowed = config.disk_mib.map(|mib| mib.saturating_mul(1 << 20));
     let committee = roster.committee();
     Resources {
-        memory: config.memory_mib.map(|mib| mib.saturating_mul(1 << 20)).or_else(host_memory),
-        host_memory: host_memory(),
         for_liars: committee.t() as u64 * tidewater_net::most_held_for_a_peer(committee.n),
         disk: free.map(|free| free + used).into_iter().chain(allowed).min(),
         held: config.hold.clone(),
+        ..memory(config)
     }
+}
+
+/// The same, with only its memory.
+pub(crate) fn memory(config: &Config) -> Resources {
+    let host_memory = host_memory();
+    let memory = config.memory_mib.map(|mib| mib.saturating_mul(1 << 20)).or(host_memory);
+    Resources { memory, host_memory, ..Resources::default() }
+}
+
+/// The refusal of tables that are too heavy for this node.
+pub(crate) fn too_heavy(cause: TooHeavy) -> Problem {
+    Problem::new(Code::TooLarge, cause)
 }
 
 /// The disk that one folder of a roster's store takes.

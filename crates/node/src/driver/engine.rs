@@ -61,11 +61,12 @@ impl EngineSeat {
     pub(super) fn new(
         identity: &Identity,
         mut disk: EngineDisk<WriteBehind>,
-        policy: crate::Policy,
+        hub: &Hub,
         hooks: &mut Hooks,
     ) -> Self {
+        let (limits, policy) = (hooks.limits.clone(), hub.config.policy.clone());
         let mut engine =
-            Engine::new(identity.clone(), hooks.limits.clone(), fresh_entropy(), &mut disk);
+            Engine::within(hub.headroom(), identity.clone(), limits, fresh_entropy(), &mut disk);
         engine.deal_books_only_if(move |job| policy.objection_to(job).is_none());
         let conduct = match &mut hooks.conduct {
             Some(wrap) => wrap(engine, identity),

@@ -87,9 +87,8 @@ impl RunningRoster {
         let engine_disk =
             disk::EngineDisk::new(WriteBehind::new(engine_disk)?, hub.archive.clone())
                 .keeping_in(hub.kept.open()?);
-        let policy = hub.config.policy.clone();
         let seat =
-            compute.install(|| EngineSeat::new(&identity, engine_disk, policy, &mut host.hooks));
+            compute.install(|| EngineSeat::new(&identity, engine_disk, hub, &mut host.hooks));
         let (to_engine, engine_inbox) = mpsc::channel();
         let (to_log, log_inbox) = mpsc::channel();
         let (spool, uploads) = Spool::open(hub.folder.store_path(roster).join("spool"))?;

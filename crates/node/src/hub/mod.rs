@@ -167,6 +167,11 @@ impl Hub {
         resources::measure(&self.folder, &self.config, roster)
     }
 
+    /// The memory in which the node may work on terms and tables.
+    pub fn headroom(&self) -> tidewater_protocol::Headroom {
+        resources::memory(&self.config).headroom()
+    }
+
     /// Hold this to change both the archive and the view, so that they agree.
     pub fn writing(&self) -> MutexGuard<'_, ()> {
         self.writing.lock().expect("the lock is not poisoned")

@@ -12,7 +12,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
-use tidewater_base::{Digest, PublicKey, codec};
+use tidewater_base::{Digest, PublicKey};
 use tidewater_protocol::{
     Engine, Missing,
     filers::{Barred, Counter},
@@ -170,10 +170,11 @@ fn night(hub: &Hub, word: &Word, known: Option<&Night>) -> Result<Option<Night>,
         }
         None if !word.has_filers => Night::default(),
         None => {
-            let Some(proposal) = proposals::stored(hub, word.proposal)? else { return Ok(None) };
+            let Some(encoded) = proposals::encoded(hub, word.proposal)? else { return Ok(None) };
+            let proposal = tidewater_protocol::without_tables(&encoded)
+                .ok_or_else(crate::results::undecodable)?;
             let keys = Register::of(&proposal.job).0.into_iter().map(|filer| filer.key);
-            let opened =
-                |counter| Unfinished { proposal: codec::encode(&proposal).into(), counter };
+            let opened = |counter| Unfinished { proposal: encoded, counter };
             Night {
                 seats: Arc::new(keys.zip(0..).collect()),
                 cutoff_unix_s: crate::api::cutoff_unix_s(proposal.cutoff),

@@ -60,9 +60,18 @@ pub(super) async fn take(
     let busy = |_| Problem::new(Code::Unavailable, "this publisher is sending another publication");
     let _turn = turn.try_lock().map_err(busy)?;
     guest.caller.allow(PATIENCE);
-    let broken =
-        |_| Problem::invalid(format_args!("it broke off, or has over {} MiB", MAX_TABLES >> 20));
-    let body = to_bytes(body, HEAD_BYTES + MAX_TABLES).await.map_err(broken)?;
+    let most = MAX_TABLES.min(guest.desk.hub.headroom().longest_document());
+    let broken = |_| {
+        let cause = format!("it broke off, or has over {} MiB", most >> 20);
+        match most {
+            MAX_TABLES => Problem::invalid(cause),
+            _ => Problem::new(
+                Code::Unavailable,
+                cause + ", which is all that this member has the memory for",
+            ),
+        }
+    };
+    let body = to_bytes(body, HEAD_BYTES + most).await.map_err(broken)?;
     let (signed, tables) = codec::decode_prefix::<Signed>(&body)
         .ok_or_else(|| Problem::invalid("this is no publication"))?;
     // Its sender goes by what this member says next.

@@ -4,7 +4,7 @@ use super::read::certificate;
 use crate::{
     api::{Problem, ResultSummary, cutoff_unix_s},
     hub::Hub,
-    proposals::stored,
+    proposals::stored_bare,
 };
 use tidewater_base::{Mendable, Table};
 
@@ -17,7 +17,7 @@ pub(crate) fn cutoff(hub: &Hub, summary: &ResultSummary) -> Result<Option<u64>, 
         return Ok(saved);
     }
     let Some(certificate) = certificate(hub, summary)? else { return Ok(None) };
-    let Some(terms) = stored(hub, certificate.statement.proposal)? else { return Ok(None) };
+    let Some(terms) = stored_bare(hub, certificate.statement.proposal)? else { return Ok(None) };
     let cutoff = cutoff_unix_s(terms.cutoff);
     hub.transact(|disk| CUTOFFS.put(disk, &summary.index, &cutoff))?;
     Ok(cutoff)

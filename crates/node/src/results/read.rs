@@ -100,7 +100,7 @@ pub(super) fn check_is_here(hub: &Hub, summary: &ResultSummary) -> Result<(), Pr
         ),
         Some((false, Some(longest))) => {
             let resources = hub.resources(&hub.view().service()?.identity.roster);
-            let (code, cause) = match resources.longest_document() as u64 > longest {
+            let (code, cause) = match resources.headroom().longest_document() as u64 > longest {
                 true => (Code::Unavailable, "is fetching that result; try again shortly"),
                 false => (
                     Code::TooLarge,

@@ -34,7 +34,8 @@ impl NodeView {
 
 /// The series' documents in the archive. A failed disk has stopped the node.
 fn documents(hub: &Hub) -> SeriesDocuments<impl Fn(Digest) -> Option<Document>> {
-    SeriesDocuments(|digest| hub.transact(|disk| Document::load(disk, digest)).ok()?)
+    let find = |digest| hub.transact(|disk| Document::load(disk, digest)).ok()?;
+    SeriesDocuments(find, hub.headroom())
 }
 
 pub(crate) fn standing_terms(hub: &Hub, digest: Digest) -> Result<StandingTerms, Problem> {

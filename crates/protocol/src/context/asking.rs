@@ -56,8 +56,6 @@ pub(crate) struct Asking {
     keeps_standing: bool,
     tickets: BTreeMap<u64, Request>,
     last_ticket: u64,
-    /// The longest document that this party has the memory to fetch.
-    pub longest_document: usize,
 }
 
 const STANDING: usize = 1;
@@ -70,14 +68,7 @@ impl Asking {
     /// `first_ticket` is random, so that answers to an earlier incarnation match nothing.
     pub fn new(first_ticket: u64) -> Self {
         let (wants, undisturbed, keeps_standing, tickets) = Default::default();
-        Self {
-            wants,
-            undisturbed,
-            keeps_standing,
-            tickets,
-            last_ticket: first_ticket,
-            longest_document: usize::MAX,
-        }
+        Self { wants, undisturbed, keeps_standing, tickets, last_ticket: first_ticket }
     }
 
     /// Renews the last turn's standing wants, and says so, unless there were none, one has an answer, or

@@ -22,6 +22,8 @@ pub(crate) const TRICKLE_BYTES: usize = 1 << 10;
 /// A party's outputs in the making, and its knowledge of its peers.
 pub(crate) struct Io {
     pub asking: Asking,
+    /// The memory in which it may work on documents.
+    pub headroom: crate::Headroom,
     pub reputation: Reputation,
     pub rest: super::rest::Rest,
     /// The parties with a live link, and this one.
@@ -129,6 +131,7 @@ impl Io {
         let [a, b, c, d, e, f, g, ..] = entropy.seed("tidewater 1 first ticket", &()).expose();
         Self {
             asking: Asking::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0])),
+            headroom: Default::default(),
             reputation: Reputation::load(disk, committee.n),
             rest: Default::default(),
             reachable: one(identity.me),

@@ -37,11 +37,12 @@ impl Pursuit {
         digest: Digest,
     ) -> Option<Bytes> {
         let check = |bytes: Bytes| (Digest::of_bytes(domain, &bytes) == digest).then_some(bytes);
-        self.answer(cx, request, holders, MAX_DOCUMENT.min(cx.io.asking.longest_document), check)
+        self.answer(cx, request, holders, MAX_DOCUMENT, check)
     }
 
     /// The first answer that passes `check`, as every honest one must. The last source is asked
-    /// first, or each silent peer would delay every one of a laggard's results.
+    /// first, or each silent peer would delay every one of a laggard's results. It takes no answer that is too
+    /// long for this party's memory.
     pub fn answer<T>(
         &mut self,
         cx: &mut Cx,
@@ -50,7 +51,7 @@ impl Pursuit {
         max_len: usize,
         check: impl Fn(Bytes) -> Option<T>,
     ) -> Option<T> {
-        let request = request.into();
+        let (request, max_len) = (request.into(), max_len.min(cx.io.headroom.longest_document()));
         let untried = (holders & cx.others() & cx.io.reachable) - self.asked;
         // The source of the last answer is asked first, and after it the others in a circle.
         let source = cx.io.source.filter(|_| self.newest.is_none());

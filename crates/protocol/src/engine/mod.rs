@@ -18,8 +18,8 @@ pub(crate) mod tasks;
 mod watch;
 
 use crate::{
-    Clock, Command, Effects, Input, Ledger, Limits, Links, Message, Refusal, Rejected, Reply,
-    Request,
+    Clock, Command, Effects, Headroom, Input, Ledger, Limits, Links, Message, Refusal, Rejected,
+    Reply, Request,
     context::{
         cx::{Cx, Io, one},
         serving::{Serve, Serving},
@@ -146,14 +146,26 @@ impl EngineState {
 impl Engine {
     /// Starts or restarts a party. `entropy` must be fresh each time.
     pub fn new(identity: Identity, limits: Limits, entropy: [u8; 32], disk: &mut dyn Disk) -> Self {
+        Self::within(Headroom::default(), identity, limits, entropy, disk)
+    }
+
+    /// The same on a host that may have less memory than when the disk was written.
+    pub fn within(
+        headroom: Headroom,
+        identity: Identity,
+        limits: Limits,
+        entropy: [u8; 32],
+        disk: &mut dyn Disk,
+    ) -> Self {
         let committee = identity.committee();
         let entropy = Entropy::new(entropy);
-        let io = Io::new(&identity, &limits, &entropy, disk);
+        let mut io = Io::new(&identity, &limits, &entropy, disk);
+        io.headroom = headroom;
         use_spares(disk, identity.roster.id());
         let desk = Desk::load(disk);
         let mut proposals = Proposals::open(disk);
         for terms in desk.consent.approvals.values() {
-            proposals.compile(disk, &limits, terms.proposal, committee.n);
+            proposals.compile(disk, &limits, headroom, terms.proposal, committee.n);
         }
         let results = Results::load(disk, &identity);
         let records = Records::load(disk, &identity, &limits, &entropy);

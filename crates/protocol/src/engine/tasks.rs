@@ -72,7 +72,7 @@ impl Tasks {
         if self.desk.holds_others_than(&resources) {
             io.rest.wake_all();
         }
-        io.asking.longest_document = resources.longest_document();
+        io.headroom = resources.headroom();
         self.records.set_resources(&resources);
         self.desk.set_resources(resources)
     }
@@ -134,7 +134,7 @@ impl Tasks {
             }
         }
         self.proposals.follow_sought(cx);
-        self.editor.advance(cx, self.desk.resources());
+        self.editor.advance(cx, self.desk.resources(), self.desk.memory_in_use());
         self.records.open_copies(cx, &mut self.results, &mut self.proposals);
         self.results.advance(cx, &mut self.proposals);
         self.receipts.advance(cx);
@@ -200,11 +200,19 @@ impl Tasks {
         if self.proposals.plan(proposal).is_none() {
             let is_here = self.proposals.obtain(cx, proposal);
             if is_here {
-                self.proposals.compile(cx.disk, cx.limits, proposal, cx.committee.n);
+                self.proposals.compile(
+                    cx.disk,
+                    cx.limits,
+                    cx.io.headroom,
+                    proposal,
+                    cx.committee.n,
+                );
             }
         }
         if let Some(plan) = self.proposals.plan(proposal) {
             self.desk.weigh(session, plan);
+        } else if let Some(cause) = self.proposals.too_heavy(proposal, cx.io.headroom) {
+            self.desk.stand_aside(session, cause);
         }
     }
 

@@ -207,7 +207,8 @@ impl Roots {
             let is_due = session.chosen_outcome().is_some();
             if !self.drafts.contains_key(&session.id)
                 && (proposals.has(digest) || is_due && proposals.obtain(cx, digest))
-                && let Some(proposal) = PROPOSALS.salvage(cx.disk, &digest)
+                && let Some(encoded) = PROPOSALS.salvage_bytes(cx.disk, &digest)
+                && let Some(proposal) = crate::without_tables(&encoded)
             {
                 let register = Vec::from_iter(Filer::all_of(&proposal.job).map(|it| it.key));
                 self.learn(cx.disk, register.iter().copied());

@@ -1,9 +1,10 @@
 //! Proposals on disk, and their compiled plans. A bank that approved none fetches it.
 
 use crate::{
-    Limits, Proposal, Terms,
+    Headroom, Heft, Limits, Proposal, Terms, TooHeavy,
     context::{cx::Cx, pursuit::Pursuit},
     decisions::{OwnDecisions, Subject},
+    require,
     results::archive::{KEPT, PROPOSALS},
     session::Request,
 };
@@ -21,6 +22,8 @@ pub(crate) struct Proposals {
     loose: BTreeSet<Digest>,
     /// Each with a digest of all that it follows from.
     plans: BTreeMap<Digest, (Digest, Plan)>,
+    /// The hefts of those that it has read, so that one which is too heavy is read only once.
+    hefts: BTreeMap<Digest, Heft>,
     pursuits: BTreeMap<Digest, Pursuit>,
     /// The proposals that the bank has asked to see, newest first.
     pub sought: Vec<Digest>,
@@ -33,6 +36,7 @@ impl Proposals {
             loose: stored.clone(),
             stored,
             plans: BTreeMap::new(),
+            hefts: BTreeMap::new(),
             pursuits: BTreeMap::new(),
             sought: Vec::new(),
         }
@@ -117,20 +121,31 @@ impl Proposals {
         true
     }
 
-    /// The plan of a proposal that is here.
+    /// Why a proposal that has been read could not be compiled in this memory, if it could not.
+    pub fn too_heavy(&self, digest: Digest, headroom: Headroom) -> Option<TooHeavy> {
+        headroom.admit(*self.hefts.get(&digest)?).err()
+    }
+
+    /// The plan of a proposal that is here, unless that is [too heavy](Self::too_heavy).
     pub fn compile(
         &mut self,
         disk: &mut dyn Disk,
         limits: &Limits,
+        headroom: Headroom,
         digest: Digest,
         banks: usize,
     ) -> Option<&Plan> {
         if !self.plans.contains_key(&digest) {
-            // The nights of one job share its plan, so parked ones take no memory for theirs.
-            let Some(proposal) = PROPOSALS.salvage(disk, &digest) else {
+            require(self.too_heavy(digest, headroom).is_none())?;
+            let Some(encoded) = PROPOSALS.salvage_bytes(disk, &digest) else {
                 self.recount(disk);
                 return None;
             };
+            let heft = *self.hefts.entry(digest).or_insert_with(|| Heft::of_terms(&encoded));
+            headroom.admit(heft).ok()?;
+            let proposal = tidewater_base::codec::decode::<Proposal>(&encoded)?;
+            drop(encoded);
+            // The nights of one job share its plan, so parked ones take no memory for theirs.
             let job = Digest::of("tidewater 1 compiled job", &(&proposal.job, proposal.cold));
             let known = self.plans.values().find(|(other, _)| *other == job);
             let plan = known.map(|(_, plan)| plan.clone());
@@ -158,6 +173,7 @@ impl Proposals {
         is_a_results: impl Fn(Digest) -> bool,
     ) {
         self.plans.retain(|digest, _| live.contains(digest));
+        self.hefts.retain(|digest, _| live.contains(digest));
         let kept: BTreeSet<_> = live.iter().copied().chain(KEPT.keys(disk)).collect();
         self.pursuits.retain(|digest, _| kept.contains(digest) || is_a_results(*digest));
         self.loose.retain(|digest| !is_a_results(*digest));

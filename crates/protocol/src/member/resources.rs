@@ -1,12 +1,15 @@
 //! What a party can spare for a session, held against what a plan needs.
 
-use crate::MAX_DOCUMENT;
+use crate::{Headroom, MAX_DOCUMENT};
 use std::collections::BTreeSet;
 use tidewater_program::Footprint;
 
 /// The most array entries that a node computes for one session: some minutes of a core. Results
 /// are delivered in order, so much more would hold up every later night.
 const MAX_WORK: u64 = 1 << 36;
+
+/// A bank may keep nights off its node by allowing them less memory than this. The node still reads their terms.
+const LEAST_HEADROOM: u64 = 512 << 20;
 
 /// What a party can spare for a session.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -29,9 +32,10 @@ impl Resources {
         memory.saturating_add(self.for_liars)
     }
 
-    /// The longest result or job that it fetches, seals or opens. That takes its length several times over.
-    pub fn longest_document(&self) -> usize {
-        self.host_memory.map_or(usize::MAX, |memory| (memory / 8) as usize)
+    /// The memory in which it works on results, terms and tables.
+    pub fn headroom(&self) -> Headroom {
+        let allowed = self.memory.map(|memory| memory.max(LEAST_HEADROOM));
+        allowed.into_iter().chain(self.host_memory).min().map(Headroom).unwrap_or_default()
     }
 
     /// Whether it has the memory for sessions that may take so much together, with faults.

@@ -97,6 +97,10 @@ impl Room {
         self.holders.contains(&session.id)
     }
 
+    pub fn holders(&self) -> impl Iterator<Item = SessionId> {
+        self.holders.iter().copied()
+    }
+
     pub fn space(&self, session: &Session) -> Space {
         match (self.has(session), self.refills.contains(&session.id)) {
             (false, _) => self.cramped.unwrap_or(Space::OnlyBooks),

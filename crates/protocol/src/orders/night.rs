@@ -405,8 +405,9 @@ impl DueSession {
                 let job = if has_publisher { split(job).0 } else { unbound(Job::clone(job)) };
                 Proposal { job: job.into(), ..terms.clone() }
             };
+            let headroom = cx.io.headroom;
             Ok(move || {
-                let opened = codec::decode::<Proposal>(&encoded);
+                let opened = headroom.proposal(&encoded).map_err(Setback::invalid)?;
                 let opened = opened.filter(|opened| opened.name == name).ok_or(unknown)?;
                 let is_alike = model.is_none_or(|model| bare(&model.proposal) == bare(&opened));
                 if is_alike { Ok(opened) } else { Err(Setback::Conflict(error)) }
@@ -432,9 +433,9 @@ impl DueSession {
             let load = |digest| Ok((digest, Document::load(cx.disk, digest).ok_or_else(absent)?));
             let found: BTreeMap<_, _> =
                 source.documents().into_iter().map(load).collect::<Result<_, Setback>>()?;
-            let (order, night) = (self.order.clone(), self.night.clone());
+            let (order, night, headroom) = (self.order.clone(), self.night.clone(), cx.io.headroom);
             Ok(move || {
-                let documents = SeriesDocuments(|digest| found.get(&digest).cloned());
+                let documents = SeriesDocuments(|digest| found.get(&digest).cloned(), headroom);
                 let (terms, job) = documents.load(source, &order)?;
                 Ok(Proposal { job, cold: terms.cold, ..order.proposal(&night) })
             })

@@ -1,7 +1,10 @@
 //! Where an order gets the job of a night.
 
 use super::{api::Setback, order::StandingOrder};
-use crate::series::{Document, Series, StandingTerms, Version, split};
+use crate::{
+    Headroom, Heft,
+    series::{Document, Series, StandingTerms, Version, split},
+};
 use std::{collections::BTreeSet, sync::Arc};
 use tidewater_base::Digest;
 use tidewater_program::{Job, library::level};
@@ -35,28 +38,43 @@ impl Source {
 }
 
 /// Reads the series' documents with a function that finds one by its digest. The engine fetches all that nights need.
-pub struct SeriesDocuments<F>(pub F);
+/// It decodes none that is too heavy for this memory.
+pub struct SeriesDocuments<F>(pub F, pub Headroom);
 
 impl<F: Fn(Digest) -> Option<Document>> SeriesDocuments<F> {
-    fn document(&self, digest: Digest) -> Result<Document, Setback> {
-        self.0(digest).ok_or_else(absent)
+    /// These documents, if there is the memory to work on all at once.
+    fn documents<const N: usize>(
+        &self,
+        digests: [Digest; N],
+        heft: fn(&[u8]) -> Heft,
+    ) -> Result<[Document; N], Setback> {
+        let found = Vec::from_iter(digests.into_iter().map_while(&self.0));
+        self.1.admit(found.iter().map(|it| heft(&it.0)).sum()).map_err(Setback::invalid)?;
+        found.try_into().map_err(|_| absent())
     }
 
     /// The standing terms with this digest.
     pub fn terms(&self, digest: Digest) -> Result<StandingTerms, Setback> {
-        self.document(digest)?.read().map_err(Setback::Invalid)
+        let [terms] = self.documents([digest], Heft::of_terms)?;
+        terms.read().map_err(Setback::Invalid)
     }
 
     /// The tables with this digest.
     pub fn tables(&self, digest: Digest) -> Result<Job, Setback> {
-        self.document(digest)?.tables().map_err(Setback::Invalid)
+        let [tables] = self.documents([digest], Heft::of_tables)?;
+        tables.tables().map_err(Setback::Invalid)
     }
 
     /// The job that these terms make of published and reviewed tables.
     pub fn build(&self, terms: &StandingTerms, digests: [Digest; 2]) -> Result<Arc<Job>, Setback> {
-        let published = self.tables(digests[0])?;
-        let reviewed = (digests[1] != digests[0]).then(|| self.tables(digests[1])).transpose()?;
-        let job = terms.build(&published, reviewed.as_ref().unwrap_or(&published));
+        let job = if digests[0] == digests[1] {
+            let tables = self.tables(digests[0])?;
+            terms.build(&tables, &tables)
+        } else {
+            let both = self.documents(digests, Heft::of_tables)?;
+            let [published, reviewed] = both.map(|it| it.tables().map_err(Setback::Invalid));
+            terms.build(&published?, &reviewed?)
+        };
         Ok(job.map_err(Setback::invalid)?.into())
     }
 

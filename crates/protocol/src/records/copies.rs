@@ -12,7 +12,7 @@ use super::{
     usage::FULL_PERCENT,
 };
 use crate::{
-    Certificate, Proposal,
+    Certificate,
     archive::{self, ANNEXES, CERTIFICATES, EXPIRED, OUTCOMES, PROPOSALS, Place},
     context::cx::Cx,
     member::proposals::Proposals,
@@ -21,7 +21,7 @@ use crate::{
 };
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Digest, Disk, PublicKey, codec};
+use tidewater_base::{Digest, Disk, PublicKey};
 use tidewater_program::{Reader, ReaderKey};
 
 /// How much of a result a copy has.
@@ -97,7 +97,7 @@ fn read(disk: &mut dyn Disk, place: Place, certificate: Certificate) -> Copied {
 }
 
 fn readers(copy: &Copied) -> Vec<ReaderKey> {
-    let proposal = copy.documents.as_ref().and_then(|(it, _)| codec::decode::<Proposal>(it));
+    let proposal = copy.documents.as_ref().and_then(|(it, _)| crate::without_tables(it));
     proposal.iter().flat_map(|it| Reader::all_of(&it.job)).map(|reader| reader.key).collect()
 }
 

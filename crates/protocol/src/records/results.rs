@@ -23,7 +23,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tidewater_base::{Digest, Disk, PartySet, Roster, codec};
+use tidewater_base::{Digest, PartySet, Roster, codec};
 use tidewater_evidence::Job;
 
 /// The tag of a record that has a result's documents or only its certificate, and rests on another or not.
@@ -111,7 +111,7 @@ impl RecordMaker {
         });
         require(self.may_seal(store, (bucket, kind, tag(is_here, base.is_some()))))?;
         let base = base.and_then(|base| results.verdict_at(base));
-        let mut documents = is_here.then(|| documents(cx.disk, place, verdict, base)).flatten();
+        let mut documents = is_here.then(|| documents(cx, place, verdict, base)).flatten();
         if store.own(bucket, kind).is_some_and(is_whole) {
             // The record may be all that is left of a result that no member serves, or of the next one's job.
             let is_spent =
@@ -140,16 +140,21 @@ impl RecordMaker {
     }
 }
 
+/// It gives nothing if some are damaged, or too heavy for this party's memory.
 fn documents(
-    disk: &mut dyn Disk,
+    cx: &mut Cx,
     place: Place,
     verdict: &Verdict,
     before: Option<&Verdict>,
 ) -> Option<Documents> {
-    let Proposal { job, cutoff, cold, .. } = PROPOSALS.salvage(disk, &verdict.proposal)?;
-    let before = before.and_then(|before| PROPOSALS.salvage(disk, &before.proposal));
+    let Proposal { job, cutoff, cold, .. } = proposal_of(cx, verdict)?;
+    let before = before.and_then(|before| proposal_of(cx, before));
     let job = Some(job).filter(|job| before.is_none_or(|before| before.job != *job));
-    Some(Documents { cutoff, cold, job, outcome: OUTCOMES.salvage_bytes(disk, &place)? })
+    Some(Documents { cutoff, cold, job, outcome: OUTCOMES.salvage_bytes(cx.disk, &place)? })
+}
+
+fn proposal_of(cx: &mut Cx, verdict: &Verdict) -> Option<Proposal> {
+    cx.io.headroom.proposal(&PROPOSALS.salvage_bytes(cx.disk, &verdict.proposal)?).ok()?
 }
 
 /// Puts results back, each roster's in their order.

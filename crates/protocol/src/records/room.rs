@@ -31,7 +31,7 @@ impl RecordsRoom {
         let (cap, longest) = (self.cap, self.longest);
         let disk = host.disk.map_or(0, |free| free.saturating_add(held));
         self.cap = (disk / DISK_PARTS / members as u64).clamp(self.least, MAX_CAPS * self.least);
-        self.longest = host.longest_document().min(MAX_COPY);
+        self.longest = host.headroom().longest_document().min(MAX_COPY);
         self.cap > cap || self.longest > longest
     }
 }

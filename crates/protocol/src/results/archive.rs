@@ -147,9 +147,10 @@ impl Stored {
         })
     }
 
-    /// The bytes of memory that its outcome takes while it is decoded.
+    /// The bytes of memory that its terms and its outcome take while they are decoded.
     pub fn weight(&self) -> Option<u64> {
-        Some(self.outcome.len() as u64 + codec::decode::<Outline>(&self.outcome)?.decoded_bytes())
+        let decoded = codec::decode::<Outline>(&self.outcome)?.decoded_bytes();
+        Some(crate::Heft::of_terms(&self.proposal).0 + self.outcome.len() as u64 + decoded)
     }
 
     /// The result as this bank may read it.

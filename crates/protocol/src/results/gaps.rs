@@ -140,7 +140,7 @@ impl Gaps {
 
     /// Goes on without a result's documents, until some peer serves them.
     pub fn pass_over(&mut self, cx: &mut Cx, place: Place, verdict: &Verdict, is_too_long: bool) {
-        let longest = cx.io.asking.longest_document as u64;
+        let longest = cx.io.headroom.longest_document() as u64;
         if !is_too_long {
             self.forget_length(cx.disk, place);
         } else if TOO_LONG.salvage(cx.disk, &place) != Some(longest) {

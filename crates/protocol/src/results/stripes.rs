@@ -53,7 +53,7 @@ impl Stripes {
     /// The outcome, if every stripe has come and was right.
     pub fn gather(&mut self, cx: &mut Cx, place: Place, digest: Digest) -> Option<Bytes> {
         let (count, longest) =
-            (self.sources.len(), MAX_DOCUMENT.min(cx.io.asking.longest_document));
+            (self.sources.len(), MAX_DOCUMENT.min(cx.io.headroom.longest_document()));
         for (index, (peer, stripe)) in self.sources.iter_mut().enumerate() {
             if stripe.is_none() {
                 let request = Request::Stripe { place, index: index as u8, count: count as u8 };

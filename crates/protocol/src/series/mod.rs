@@ -28,6 +28,7 @@ mod task;
 mod terms;
 #[cfg(test)]
 mod tests;
+mod weighing;
 
 pub use api::{Command, SeriesStatus};
 pub use day::Day;

@@ -10,7 +10,7 @@ use super::{
     state::{Candidate, Series},
 };
 use crate::{
-    Ledger, MAX_DOCUMENT, MAX_TABLES, MIN_DEPOSIT, Request, Resources,
+    Headroom, Ledger, MAX_DOCUMENT, MAX_TABLES, MIN_DEPOSIT, Request, Resources,
     context::{chores::ChoreResult, cx::Cx, pursuit::Pursuit, waits::Wait},
     decisions::{Subject, Value},
 };
@@ -27,12 +27,9 @@ const MAX_HELD: usize = 4;
 /// The bytes of a series' publications that are kept for reviews. They are in no session's charge, so they must
 /// stay small beside any disk. All of the usual size fit.
 pub(super) const MAX_LISTED_BYTES: usize = MAX_HELD * MAX_TABLES;
-/// The bytes of the awaited deposits that are fetched at once. Each has an honest holder, so the others' turn comes.
-const MAX_AWAITED_BYTES: usize = MAX_TABLES;
-/// The memory for all deposits' unfinished answers. Those for the awaited ones take at most half of it.
-const MAX_PARKED_BYTES: usize = 4 * MAX_AWAITED_BYTES;
 /// A test run tries each series on its tables, so no version comes from this long before.
 const BEFORE_A_SWITCH: Duration = Duration::from_secs(600);
+const TOO_LONG: &str = "this node does without some tables, as they are too long for its memory";
 const TOO_LARGE: &str = "its night needs more disk or memory than a quorum's nodes have";
 
 pub(crate) struct Editor {
@@ -40,6 +37,12 @@ pub(crate) struct Editor {
     /// The lengths of those that publications or orders name, once they have been read.
     lengths: BTreeMap<Digest, usize>,
     pursuits: BTreeMap<Digest, Pursuit>,
+    /// For each document that it seeks, the peers whose answers were too long for this party's memory.
+    too_long: BTreeMap<Digest, PartySet>,
+    /// The documents that it does without, as an honest member has shown them to be too long.
+    forgone: BTreeSet<Digest>,
+    /// The memory that it had then.
+    headroom: Headroom,
     /// Newest first.
     held: Vec<Digest>,
     /// The last check of each prefix.
@@ -52,6 +55,8 @@ pub(crate) struct Editor {
     deposits_rest_until: BTreeMap<String, Duration>,
     /// The searches for deposits, by their numbers.
     deposit_pursuits: BTreeMap<u64, DepositPursuit>,
+    /// The deposits that it has logged as too long for its memory.
+    told: BTreeSet<u64>,
     /// The number of the last deposit at its first turn. A later one has its quorum without this party's lost disks.
     last_awaited: Option<u64>,
 }
@@ -65,8 +70,10 @@ struct DepositPursuit {
 
 struct CheckChore {
     candidate: Candidate,
-    awaited: ChoreResult<Checked>,
+    awaited: ChoreResult<(Checked, bool)>,
     checked: Option<Checked>,
+    /// The memory and the number of documents that it had, unless those were enough. With more it checks again.
+    means: Option<(Headroom, usize)>,
     /// Whether more than t members have said that they cannot afford its publication.
     is_too_large: bool,
     /// No other publication is fetched or checked before this, which bounds the work that a publisher causes.
@@ -110,12 +117,16 @@ impl Editor {
             stored,
             lengths,
             pursuits,
+            too_long: BTreeMap::new(),
+            forgone: BTreeSet::new(),
+            headroom: Headroom::default(),
             held,
             checks,
             lacks_listed,
             rests_until,
             deposits_rest_until,
             deposit_pursuits,
+            told: BTreeSet::new(),
             last_awaited,
         }
     }
@@ -143,7 +154,8 @@ impl Editor {
 
     /// Whether it has all that nights and reviews need. Otherwise restores in turn could wear that away.
     pub fn is_current(&self, ledger: &Ledger) -> bool {
-        !self.lacks_listed && ledger.documents_in_use().all(|digest| self.stored.contains(&digest))
+        let is_settled = |digest| self.stored.contains(&digest) || self.forgone.contains(&digest);
+        !self.lacks_listed && ledger.documents_in_use().all(is_settled)
     }
 
     /// The documents that it is fetching, in order.
@@ -167,8 +179,18 @@ impl Editor {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Cx, resources: &Resources) {
+    /// `in_use` is the memory that nights take. A publication is checked in what they leave.
+    pub fn advance(&mut self, cx: &mut Cx, resources: &Resources, in_use: u64) {
         let ledger = cx.ledger;
+        if std::mem::replace(&mut self.headroom, cx.io.headroom) != cx.io.headroom {
+            (self.too_long, self.forgone) = Default::default();
+        }
+        for check in self.checks.values_mut() {
+            if let Some((checked, is_whole)) = check.awaited.take() {
+                check.checked = Some(checked);
+                check.means.take_if(|_| is_whole);
+            }
+        }
         if cx.thorough && !self.stored.is_empty() {
             self.stored = DOCUMENTS.keys(cx.disk).into_iter().collect();
         }
@@ -182,20 +204,28 @@ impl Editor {
             wanted.insert(series.terms.digest);
             wanted.extend(series.reviewed.as_ref().map(|it| it.tables));
             if let Some(candidate) = series.candidate() {
-                wanted.extend(
-                    self.check(cx, resources, (prefix, series), candidate).into_iter().flatten(),
-                );
+                let spare = self.headroom.beside(if candidate.is_review { 0 } else { in_use });
+                let awaited = self.check(cx, (resources, spare), (prefix, series), candidate);
+                wanted.extend(awaited.into_iter().flatten());
             }
         }
         self.pursuits.retain(|digest, _| wanted.contains(digest) && !self.stored.contains(digest));
-        (&wanted - &self.stored).into_iter().for_each(|digest| self.fetch(cx, digest));
+        (&(&wanted - &self.stored) - &self.forgone).into_iter().for_each(|it| self.fetch(cx, it));
         wanted.extend(self.own_deposits(cx));
         wanted.extend(self.for_deposits(cx));
+        self.too_long.retain(|digest, _| self.pursuits.contains_key(digest));
+        self.forgone.retain(|digest| wanted.contains(digest));
         if cx.thorough {
             let spent = self.stored.extract_if(.., |digest| !wanted.contains(digest));
             spent.for_each(|digest| DOCUMENTS.remove(cx.disk, &digest));
             self.lengths.retain(|digest, _| self.stored.contains(digest));
         }
+    }
+
+    /// The longest tables that it fetches. The awaited deposits that are fetched at once have as much together. Each
+    /// has an honest holder, so the others' turn comes.
+    fn longest(&self) -> usize {
+        MAX_TABLES.min(self.headroom.longest_document())
     }
 
     /// The length of a document, if it is stored. It reads each once after a start, and so finds damage.
@@ -236,23 +266,34 @@ impl Editor {
         let last_awaited = *self.last_awaited.get_or_insert(deposits.count);
         let is_lacking = |it: &Arc<Deposit>| !self.stored.contains(&it.digest);
         self.deposit_pursuits.retain(|number, _| deposits.all.get(number).is_some_and(is_lacking));
+        self.told.retain(|number| deposits.all.contains_key(number));
         self.make_room(cx);
         let (mut kept, mut awaited_bytes) = (Vec::new(), 0);
         for (&number, deposit) in &deposits.all {
             let is_holder = deposit.holders.contains(bank);
-            let is_awaited = deposit.is_secure && (is_holder || number <= last_awaited);
+            let is_too_long = deposit.len > self.headroom.longest_document();
+            let is_awaited =
+                deposit.is_secure && (is_holder || number <= last_awaited) && !is_too_long;
             // The next roster counts only the holders that the ledger knows of.
             let owes_word = !is_holder && cx.ledger.takes_decisions();
             let len = self.len(cx, deposit.digest);
             let has_lost = is_holder && len.is_none();
-            self.lacks_listed |= has_lost || is_awaited && (len.is_none() || owes_word);
+            let may_count = !(deposit.is_secure && is_too_long);
+            self.lacks_listed |=
+                has_lost && may_count || is_awaited && (len.is_none() || owes_word);
             // Its word would help to make the deposit secure, and the other holders may all be liars.
             if has_lost && !deposit.is_secure && cx.ledger.takes_decisions() {
                 cx.vote(crate::Vote::Series(deposit.prefix.clone(), Vote::LostDeposit(number)));
             }
             awaited_bytes += if is_awaited && len.is_none() { deposit.len } else { 0 };
             match len {
-                None if is_awaited && awaited_bytes > MAX_AWAITED_BYTES => {
+                None if is_too_long => {
+                    self.deposit_pursuits.remove(&number);
+                    if self.told.insert(number) {
+                        tracing::warn!(deposit.prefix, "{TOO_LONG}");
+                    }
+                }
+                None if is_awaited && awaited_bytes > self.longest() => {
                     self.deposit_pursuits.remove(&number);
                 }
                 None => self.fetch_deposit(cx, number, deposit, is_awaited),
@@ -277,7 +318,8 @@ impl Editor {
             (it.is_awaited, deposits[number].holders.len() > t, it.since, *number)
         }));
         ranked.sort_unstable();
-        let mut room = MAX_PARKED_BYTES;
+        // Those for the awaited deposits take at most half of this.
+        let mut room = 4 * self.longest();
         for (.., number) in ranked.into_iter().rev() {
             let Deposit { digest, len, owners, .. } = &*deposits[&number];
             let request = Request::Deposit(*digest, *len);
@@ -346,7 +388,7 @@ impl Editor {
             } else if surely_fits {
                 // Liars may list tables that nobody has.
                 let is_owed = listed.carriers.len() >= cx.identity.committee().quorum();
-                self.lacks_listed |= is_owed;
+                self.lacks_listed |= is_owed && !self.forgone.contains(&digest);
                 if is_owed || self.pursuits.contains_key(&digest) || cx.now() >= self.rests_until {
                     kept.insert(digest);
                 } else {
@@ -372,7 +414,28 @@ impl Editor {
         {
             self.rests_until = self.rests_until.max(cx.now()) + rest(cx, found.0.len());
             self.save(cx, digest, found);
+        } else if max_len > self.headroom.longest_document() {
+            let peers = self.too_long.entry(digest).or_default();
+            let before = *peers;
+            *peers = before | cx.io.asking.too_long(&Request::Series(digest));
+            if *peers != before {
+                cx.again();
+            }
+            if peers.len() > cx.committee.t() {
+                tracing::warn!(%digest, "{TOO_LONG}");
+                self.pursuits.remove(&digest);
+                self.forgone.insert(digest);
+            }
         }
+    }
+
+    /// Whether a document is too long for this party, as far as those who say that they have it have shown.
+    fn seems_too_long(&self, cx: &Cx, digest: Digest) -> bool {
+        let holds = |peer: &usize| cx.ledger.holds(&cx.identity.roster.cards()[*peer].name, digest);
+        let have_all = |peers: &PartySet| {
+            !peers.is_empty() && cx.others().iter().filter(holds).all(|it| peers.contains(it))
+        };
+        self.forgone.contains(&digest) || self.too_long.get(&digest).is_some_and(have_all)
     }
 
     fn save(&mut self, cx: &mut Cx, digest: Digest, found: Document) {
@@ -386,14 +449,16 @@ impl Editor {
     fn check(
         &mut self,
         cx: &mut Cx,
-        resources: &Resources,
+        (resources, headroom): (&Resources, Headroom),
         (prefix, series): (&str, &Series),
         candidate: Candidate,
     ) -> Option<[Digest; 6]> {
+        let digests = candidate.documents();
+        let here = BTreeSet::from_iter(digests.into_iter().filter(|it| self.stored.contains(it)));
         if let Some(last) = self.checks.get_mut(prefix) {
-            last.checked = last.checked.take().or_else(|| last.awaited.take());
             let checked = last.checked.as_ref()?;
-            if last.candidate == candidate {
+            let has_more = last.means.is_some_and(|it| headroom > it.0 || here.len() > it.1);
+            if last.candidate == candidate && !has_more {
                 let (candidate, found) = (candidate.digest(), checked.as_ref().ok()?);
                 let takes_publication =
                     found.needs.is_some_and(|it| resources.shortfall(&it).is_none());
@@ -417,25 +482,26 @@ impl Editor {
                 return None;
             }
         }
-        let digests = candidate.documents();
-        if !digests.iter().all(|digest| self.stored.contains(digest)) {
+        let is_awaited = |digest| !here.contains(&digest) && !self.seems_too_long(cx, digest);
+        // Each check may take all the memory that there is.
+        let is_busy = self.checks.values().any(|check| check.checked.is_none());
+        if is_busy || digests.into_iter().any(is_awaited) {
             return Some(digests);
         }
-        let loaded = digests.iter().filter_map(|digest| Document::load(cx.disk, *digest));
-        let Ok(documents) = <[Document; 6]>::try_from(Vec::from_iter(loaded)) else {
+        let load = |digest: &Digest| Some((*digest, Document::load(cx.disk, *digest)?));
+        let Some(found) = here.iter().map(load).collect::<Option<BTreeMap<_, _>>>() else {
             self.stored = DOCUMENTS.keys(cx.disk).into_iter().collect();
             return Some(digests);
         };
-        let rest =
-            if candidate.is_review { Duration::ZERO } else { rest(cx, documents[2].0.len()) };
-        let rests_until = cx.now() + rest;
+        let len = found.get(&candidate.version.publication.tables).map_or(0, |it| it.0.len());
+        let rest = if candidate.is_review { Duration::ZERO } else { rest(cx, len) };
+        let (rests_until, means) = (cx.now() + rest, Some((headroom, here.len())));
         let members = Vec::from_iter(cx.identity.roster.cards().iter().map(|it| it.name.clone()));
         let (own, limits) = (candidate.clone(), cx.limits.clone());
-        let awaited = cx.chore(move || own.check(documents, &limits, &members));
-        self.checks.insert(
-            prefix.to_owned(),
-            CheckChore { candidate, awaited, checked: None, is_too_large: false, rests_until },
-        );
+        let awaited = cx.chore(move || own.check_within(headroom, &found, &limits, &members));
+        let (checked, is_too_large) = Default::default();
+        let check = CheckChore { candidate, awaited, checked, means, is_too_large, rests_until };
+        self.checks.insert(prefix.to_owned(), check);
         None
     }
 }

@@ -15,8 +15,8 @@ use super::{
     room::Room,
 };
 use crate::{
-    Ledger, Refusal, Resources, SessionId, Terms, context::cx::Cx, decisions::OwnDecisions,
-    ledger::Session, results::Results,
+    Ledger, Refusal, Resources, SessionId, Terms, TooHeavy, context::cx::Cx,
+    decisions::OwnDecisions, ledger::Session, results::Results,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,7 +38,8 @@ pub(crate) struct Consent {
 
 /// A session's estimate, held against this party's resources.
 struct Weight {
-    needs: Footprint,
+    /// It is unknown if the party lacks the memory even to compile the session's job.
+    needs: Option<Footprint>,
     /// Whether this party can afford the session. It is unknown again when the resources change.
     is_affordable: Option<bool>,
 }
@@ -151,19 +152,27 @@ impl Desk {
     pub fn weigh(&mut self, session: &Session, plan: &Plan) {
         if self.weights.get(&session.id).is_none_or(|it| it.is_affordable.is_none()) {
             let disk = self.resources.disk.filter(|_| !self.approves(&session.terms));
-            let known = self.weights.get(&session.id).map(|it| it.needs);
+            let known = self.weights.get(&session.id).and_then(|it| it.needs);
             let needs = known.unwrap_or_else(|| plan.footprint().when(session.terms.cold));
             let shortfall = Resources { disk, ..self.resources.clone() }.shortfall(&needs);
-            if let Some(cause) = &shortfall {
-                tracing::warn!(
-                    session = session.terms.name,
-                    cause,
-                    "this node cannot afford a session"
-                );
-            }
-            self.weights
-                .insert(session.id, Weight { needs, is_affordable: Some(shortfall.is_none()) });
+            self.note_weight(session, Some(needs), shortfall);
         }
+    }
+
+    /// Has it do no work for a session whose job it cannot compile.
+    pub fn stand_aside(&mut self, session: &Session, cause: TooHeavy) {
+        self.note_weight(session, None, Some(cause.to_string()));
+    }
+
+    fn note_weight(&mut self, session: &Session, needs: Option<Footprint>, lack: Option<String>) {
+        if let Some(cause) = &lack {
+            tracing::warn!(
+                session = session.terms.name,
+                cause,
+                "this node cannot afford a session"
+            );
+        }
+        self.weights.insert(session.id, Weight { needs, is_affordable: Some(lack.is_none()) });
     }
 
     /// Why this party does no work for a session, if it does none.

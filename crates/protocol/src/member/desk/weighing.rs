@@ -2,8 +2,10 @@
 
 use super::Desk;
 use crate::{
-    Refusal, Terms, Vote, context::cx::Cx, ledger::Session, member::room::Claim, results::Results,
+    Refusal, SessionId, Terms, Vote, context::cx::Cx, ledger::Session, member::room::Claim,
+    results::Results,
 };
+use tidewater_program::Footprint;
 
 impl Desk {
     /// The bytes of disk that this node has for sessions, if that is known.
@@ -21,6 +23,15 @@ impl Desk {
         !self.room.has(session) && self.weights.contains_key(&session.id)
     }
 
+    fn needs(&self, session: SessionId) -> Option<Footprint> {
+        self.weights.get(&session)?.needs
+    }
+
+    /// The memory that the sessions which it has room for take, if nothing fails.
+    pub fn memory_in_use(&self) -> u64 {
+        self.room.holders().filter_map(|id| self.needs(id)).map(|needs| needs.memory).sum()
+    }
+
     pub(super) fn offer_disk(&self, cx: &mut Cx) {
         let logged = cx.ledger.budget.offers.get(&cx.me).copied();
         if let Some(bytes) = self.resources.disk.filter(|bytes| Some(*bytes) != logged) {
@@ -36,7 +47,7 @@ impl Desk {
             .filter(|it| self.why_idle(it).is_none() || self.room.has(it))
             .map(|session| Claim {
                 session,
-                memory: self.weights.get(&session.id).map(|it| it.needs.memory_with_faults()),
+                memory: self.needs(session.id).map(|it| it.memory_with_faults()),
                 is_approved: self.approves(&session.terms),
             })
             .collect();

@@ -57,7 +57,7 @@ fn terms(level: Disclosure, allow: &str) -> StandingTerms {
 }
 
 fn turn(station: &mut Station, rig: &Rig, editor: &mut Editor) {
-    station.bare_turn(&rig.bench, |cx| editor.advance(cx, &Default::default()));
+    station.bare_turn(&rig.bench, |cx| editor.advance(cx, &Default::default(), 0));
 }
 
 /// Terms with this job's program.

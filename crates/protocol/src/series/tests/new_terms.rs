@@ -200,7 +200,7 @@ fn a_member_keeps_the_earlier_terms_while_carried_tables_may_become_contested() 
     for is_kept in [true, false] {
         station.bare_turn(&rig.bench, |cx| {
             cx.thorough = true;
-            editor.advance(cx, &Default::default());
+            editor.advance(cx, &Default::default(), 0);
         });
         assert_eq!(Document::load(&mut station.disk, earlier).is_some(), is_kept);
         if is_kept {
