@@ -124,6 +124,9 @@ impl Node {
         folder.token_if_any()?;
         private_folder(&folder.data_path())?;
         upgrade::succeed(folder, release, &|known| crate::handover::ask_around(folder, known))?;
+        if obey_signals {
+            tidewater_store::wait_for_space(true);
+        }
         let archive = Archive::open(&folder.archive_path(), release)?;
         folder.exclude_group();
         let hub = Arc::new(Hub::new(folder.clone(), archive)?);
@@ -207,6 +210,12 @@ fn stop_on_signals(
     is_signalled: &Arc<AtomicBool>,
 ) -> std::io::Result<()> {
     let _context = runtime.enter();
+    // A write that waits for space would keep the node from stopping.
+    let own = hub.clone();
+    runtime.spawn(async move {
+        own.ended().await;
+        tidewater_store::wait_for_space(false);
+    });
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         let mut signals = signal(kind)?;
         let (hub, is_signalled) = (hub.clone(), is_signalled.clone());

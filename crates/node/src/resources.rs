@@ -12,10 +12,7 @@ use tidewater_protocol::{Resources, TooHeavy};
 /// The node's resources now. What `roster`'s sessions already hold on the disk counts as theirs to use.
 pub(crate) fn measure(folder: &Folder, config: &Config, roster: &Roster) -> Resources {
     let free = free_at(&folder.data_path());
-    // Filers' packets are in the estimates too.
-    let used = stored(folder, roster, "engine") + stored(folder, roster, "spool");
-    let used = used + taken_by(&folder.kept_path().join("shares"));
-    let allowed = config.disk_mib.map(|mib| mib.saturating_mul(1 << 20));
+    let (used, allowed) = (used(folder, roster), allowed(config));
     let committee = roster.committee();
     Resources {
         for_liars: committee.t() as u64 * tidewater_net::most_held_for_a_peer(committee.n),
@@ -35,6 +32,17 @@ pub(crate) fn memory(config: &Config) -> Resources {
 /// The refusal of tables that are too heavy for this node.
 pub(crate) fn too_heavy(cause: TooHeavy) -> Problem {
     Problem::new(Code::TooLarge, cause)
+}
+
+/// The disk that the bank allows its node's sessions, if it has set that.
+pub(crate) fn allowed(config: &Config) -> Option<u64> {
+    config.disk_mib.map(|mib| mib.saturating_mul(1 << 20))
+}
+
+/// The disk that a roster's sessions and the kept nights take. Filers' packets are in the estimates too.
+pub(crate) fn used(folder: &Folder, roster: &Roster) -> u64 {
+    let sessions = stored(folder, roster, "engine") + stored(folder, roster, "spool");
+    sessions + taken_by(&folder.kept_path().join("shares"))
 }
 
 /// The disk that one folder of a roster's store takes.

@@ -246,6 +246,10 @@ fn peer(
 }
 
 pub(crate) fn engine_stall(view: &NodeView) -> Option<Stall> {
+    if let Some(span) = tidewater_store::full_for() {
+        let reason = "this node's disk is full; it goes on once some space is free".into();
+        return Some(Stall { seconds: span.as_secs(), reason, waiting_for: Vec::new() });
+    }
     let seconds = view.frozen_for()?.as_secs();
     let reason = format!(
         "this node has saved nothing for {seconds} s, and its status is as old; check its disk and its load"

@@ -1,4 +1,4 @@
-//! What the driver tells the engine about the network on each turn.
+//! What the driver tells the engine about the network and the disk on each turn.
 
 use serde::{Deserialize, Serialize};
 use std::{ops::RangeInclusive, time::Duration};
@@ -30,7 +30,29 @@ impl Urgency {
         [Self::Prompt, Self::Filing, Self::Bulk, Self::Dealing, Self::Carried];
 }
 
-/// The state of this party's links. The default is a network with room for everything.
+/// The bytes that the engine may still write. By default there is no limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Vacancy {
+    /// Before the disk is full, but for a floor that the log and small entries need.
+    pub free: u64,
+    /// Before it has used all that the bank allows it.
+    pub offered: u64,
+}
+
+impl Default for Vacancy {
+    fn default() -> Self {
+        Self { free: u64::MAX, offered: u64::MAX }
+    }
+}
+
+impl Vacancy {
+    /// What is left once so many bytes are written.
+    pub fn without(self, bytes: u64) -> Self {
+        Self { free: self.free.saturating_sub(bytes), offered: self.offered.saturating_sub(bytes) }
+    }
+}
+
+/// The state of this party's links and disk. The default has room for everything.
 #[derive(Clone, Debug, Default)]
 pub struct Links {
     /// The rate at which this party can send to all peers together, if it is known.
@@ -43,6 +65,8 @@ pub struct Links {
     pub is_clock_doubted: bool,
     /// How far each linked peer's wall clock is ahead of this party's, as far as that is known.
     pub clock_skews_ms: Vec<i64>,
+    /// The space on its disk.
+    pub vacancy: Vacancy,
 }
 
 /// The state of the link to one peer.

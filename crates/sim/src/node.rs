@@ -95,6 +95,8 @@ pub(crate) struct Node {
     pub limits: Limits,
     /// What it can spare, if that is little.
     pub resources: Option<Resources>,
+    /// The bytes at which its engine is told that the disk is full, whatever it offers.
+    pub capacity: Option<u64>,
     /// Whether its results and records lie beside that disk. A real node offers what those leave.
     pub has_archive_apart: bool,
     pub may_refuse_approvals: bool,
@@ -127,6 +129,7 @@ impl Node {
             switch: Switch::default(),
             limits: scenario.limits(),
             resources: None,
+            capacity: None,
             has_archive_apart: false,
             may_refuse_approvals: false,
             lie: scenario.lies.iter().find(|(liar, _)| *liar == party).map(|(_, how)| *how),
@@ -269,6 +272,12 @@ impl Node {
         let disk = &mut self.disks[Machine::Engine as usize];
         links.behind_in_log = process.log.status().behind();
         links.clock_skews_ms = self.orders.clock_skews_ms.clone();
+        if let Some(offered) = self.resources.as_ref().and_then(|it| it.disk) {
+            links.vacancy.offered = offered.saturating_sub(disk.size() as u64);
+        }
+        if let Some(capacity) = self.capacity {
+            links.vacancy.free = capacity.saturating_sub(disk.size() as u64);
+        }
         let engine = &mut process.engine;
         process.chores.extract_if(.., |(done, _)| *done <= now).for_each(|(_, chore)| chore.run());
         process.engine_inbox.drain(..).for_each(|input| engine.handle(clock, disk, input));

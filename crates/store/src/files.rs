@@ -1,6 +1,7 @@
 //! Owner-only files and folders, made durably.
 
 use crate::error::{At, Result, StoreError};
+use crate::full::patiently;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io;
 use std::ops::Range;
@@ -18,7 +19,7 @@ pub fn private() -> OpenOptions {
 /// Makes sure that `folder` exists, durably, and that only its owner can enter it.
 pub fn make_folder(folder: &Path) -> Result<()> {
     let missing = folder.ancestors().take_while(|path| !path.exists()).count();
-    DirBuilder::new().recursive(true).mode(0o700).create(folder).at(folder)?;
+    patiently(|| DirBuilder::new().recursive(true).mode(0o700).create(folder)).at(folder)?;
     fs::set_permissions(folder, Permissions::from_mode(0o700)).at(folder)?;
     folder.ancestors().skip(1).take(missing).try_for_each(sync_folder)
 }
@@ -32,10 +33,10 @@ pub fn sync_folder(folder: &Path) -> Result<()> {
 pub fn create_whole(
     folder: &Path,
     name: &str,
-    write: impl FnOnce(File) -> io::Result<()>,
+    write: impl Fn(File) -> io::Result<()>,
 ) -> Result<()> {
     let draft = folder.join(name).with_extension("new");
-    private().create(true).truncate(true).open(&draft).and_then(write).at(&draft)?;
+    patiently(|| private().create(true).truncate(true).open(&draft).and_then(&write)).at(&draft)?;
     fs::rename(&draft, folder.join(name)).at(&draft)?;
     sync_folder(folder)
 }

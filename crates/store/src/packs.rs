@@ -6,6 +6,7 @@
 
 use crate::error::{At, Result, StoreError};
 use crate::files::{self, checksum};
+use crate::full::patiently;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -97,11 +98,12 @@ impl Packs {
         let path = self.path(self.next);
         let (file, offset) = match self.open.take() {
             Some(open) => open,
-            None => (files::private().create_new(true).open(&path).at(&path)?, 0),
+            None => (patiently(|| files::private().create_new(true).open(&path)).at(&path)?, 0),
         };
         let extent = Extent { pack: self.next, offset, len: value.len() as u64 };
-        file.write_all_at(value, offset).at(&path)?;
-        file.write_all_at(&checksum(key.as_bytes(), value), offset + extent.len).at(&path)?;
+        patiently(|| file.write_all_at(value, offset)).at(&path)?;
+        let sum = checksum(key.as_bytes(), value);
+        patiently(|| file.write_all_at(&sum, offset + extent.len)).at(&path)?;
         self.open = Some((file, extent.span().end));
         *self.counts.entry(extent.pack).or_default() += 1;
         Ok(extent)
@@ -154,7 +156,7 @@ impl Packs {
         let path = self.path(pack);
         let file = files::private().open(&path).at(&path)?;
         let mut spans = spans.into_iter().filter(|span| !span.is_empty());
-        spans.try_for_each(|span| files::erase(&file, span)).at(&path)
+        spans.try_for_each(|span| patiently(|| files::erase(&file, span.clone()))).at(&path)
     }
 
     fn delete(&self, pack: u64) -> Result<()> {

@@ -9,6 +9,7 @@
 
 use crate::files::checksum;
 use crate::twin::{self, PAGE, Twin};
+use crate::full::patiently;
 use redb::{BackendError, StorageBackend};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -95,13 +96,14 @@ impl StorageBackend for CheckedFile {
             debug_assert_eq!(data[GUARD], 0, "redb has begun to use its padding");
             data.to_mut()[GUARD] = !data[FLAGS];
         }
-        Ok(self.file.write_all_at(&data, offset)?)
+        drop(sums);
+        Ok(patiently(|| self.file.write_all_at(&data, offset))?)
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
         self.sums().split_off(&(len / PAGE));
         self.twin.set_len(len)?;
-        Ok(self.file.set_len(len)?)
+        Ok(patiently(|| self.file.set_len(len))?)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {

@@ -1,6 +1,7 @@
 //! The engine's disk: its roster's own, with the archive for the tables that outlive rosters, and the
 //! store of the kept nights.
 
+use super::space::Writes;
 use crate::{archive::Archive, kept_store::KeptStore};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -17,11 +18,13 @@ pub(super) struct EngineDisk<D> {
     /// The archive's changes in this turn. The API reads it too, and must not see them yet.
     changes: BTreeMap<String, Option<Bytes>>,
     kept: Option<KeptStore>,
+    /// The bytes of all values that it has been given.
+    written: u64,
 }
 
 impl<D: Disk> EngineDisk<D> {
     pub fn new(own: D, archive: Archive) -> Self {
-        Self { own, archive, changes: BTreeMap::new(), kept: None }
+        Self { own, archive, changes: BTreeMap::new(), kept: None, written: 0 }
     }
 
     pub fn keeping_in(self, store: KeptStore) -> Self {
@@ -78,6 +81,11 @@ impl EngineDisk<WriteBehind> {
         Ok(())
     }
 
+    pub fn writes(&self) -> Writes {
+        let for_archive: usize = self.changes.values().flatten().map(Bytes::len).sum();
+        Writes { total: self.written, pending: (self.own.unwritten() + for_archive) as u64 }
+    }
+
     /// Waits for every commit so far.
     pub fn drain(&self) -> Result<(), DiskError> {
         self.own.drain()
@@ -118,6 +126,7 @@ impl<D: Disk> Disk for EngineDisk<D> {
     }
 
     fn put(&mut self, key: &str, value: Bytes) {
+        self.written += value.len() as u64;
         if holds(key) {
             self.changes.insert(key.to_owned(), Some(value));
         } else if let Some(store) = self.kept.as_ref().filter(|_| key.starts_with(KEPT)) {

@@ -7,6 +7,7 @@ use super::{
     memory::Thrift,
     outbox::TurnOutbox,
     pace::{Spacing, batch},
+    space::SpaceReadings,
     throttle::MessageThrottle,
 };
 use crate::{
@@ -43,6 +44,7 @@ pub(crate) struct EngineSeat {
     disk: EngineDisk<WriteBehind>,
     start: Instant,
     gauge: LinkReadings,
+    space: SpaceReadings,
     outbox: TurnOutbox,
     throttle: MessageThrottle<(Input, Option<Permit>)>,
 }
@@ -77,6 +79,7 @@ impl EngineSeat {
             disk,
             start: Instant::now(),
             gauge: LinkReadings::default(),
+            space: SpaceReadings::default(),
             outbox: TurnOutbox::new(identity.committee()),
             throttle: MessageThrottle::new(identity.committee().n),
         }
@@ -142,8 +145,10 @@ impl EngineSeat {
         held.inputs += 1;
     }
 
-    fn turn(&mut self, service: &Service) -> Effects {
+    fn turn(&mut self, hub: &Hub, service: &Service) -> Effects {
         self.gauge.read(service);
+        let writes = self.disk.writes();
+        self.gauge.links.vacancy = self.space.read(hub, &service.identity.roster, writes);
         self.outbox.add_to(&mut self.gauge.links);
         let clock = self.clock();
         self.conduct.turn(clock, &mut self.disk, &self.gauge.links)
@@ -255,7 +260,7 @@ pub(super) fn drive(
         // A query alone takes no turn, or a long poll would keep waking itself.
         if held.inputs > 0 || !held.replies.is_empty() || seat.start.elapsed() >= due {
             let fed = Instant::now();
-            let mut effects = seat.turn(service);
+            let mut effects = seat.turn(hub, service);
             if let Some(halt) = effects.halt {
                 // A failed disk reads as empty, so it is then the cause.
                 return Err(seat.disk.failure().map_or(halt.into(), Error::from));

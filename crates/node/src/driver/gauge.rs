@@ -43,6 +43,7 @@ impl LinkReadings {
                 behind_in_log,
                 is_clock_doubted: !service.clock_agrees(),
                 clock_skews_ms: service.clock_skews_ms(),
+                vacancy: self.links.vacancy,
             };
             self.rates_read = Some(Instant::now());
         }

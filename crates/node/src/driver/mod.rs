@@ -20,6 +20,7 @@ mod memory;
 mod outbox;
 mod pace;
 mod past;
+mod space;
 mod thread;
 mod throttle;
 

@@ -13,7 +13,7 @@ use crate::{
     context::cx::{Cx, one},
     dispersal::blobs::Blobs,
     ledger::{Dealing, Session},
-    member::room::LotRoom,
+    member::portion::LotRoom,
 };
 use bytes::Bytes;
 use std::collections::BTreeMap;

@@ -2,7 +2,7 @@
 
 use super::watch::{Losses, SharesHeadway, StallWatch};
 use crate::{
-    Batch, LotId, Request, SessionId, Topic,
+    Batch, LotId, Request, SessionId, Topic, Vacancy,
     annex::opening::AnnexOpening,
     avss::{
         self, Whole,
@@ -14,7 +14,7 @@ use crate::{
         recovery::{self, Recovery},
         seeding::Holdouts,
     },
-    context::{cx::Cx, serving::Serve, view::View},
+    context::{cx::Cx, serving::Serve, view::View, waits::Wait},
     dispersal::{self, blobs::Blobs},
     filers::{
         carrier::Carrier,
@@ -24,7 +24,8 @@ use crate::{
     ledger::Session,
     member::{
         filing::Filings,
-        room::{LotRoom, Space},
+        portion::{LotRoom, Portion, Saved},
+        room::Space,
     },
     online::{evaluation::Evaluation, intake::Intake, opener::Subscription},
     preprocessing::{
@@ -63,6 +64,8 @@ pub(crate) struct NightWork {
     lots: Lots,
     /// Whether the last turn put off a step of a decided lot.
     is_behind: bool,
+    /// What the disk's free space leaves out.
+    pub(super) portion: Portion,
     pub(super) folder: Folder,
     debts: Debts,
 
@@ -91,6 +94,7 @@ impl NightWork {
             recovery: Recovery::default(),
             lots: Lots::open(cx.disk, shelves),
             is_behind: false,
+            portion: Portion::default(),
             folder: Folder::default(),
             debts: Debts::default(),
 
@@ -136,6 +140,34 @@ impl NightWork {
         }
     }
 
+    /// Takes the space for what it is to save next out of what is `left`.
+    pub(super) fn take_space(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        space: Space,
+        left: &mut Vacancy,
+    ) {
+        let mut unfinished = Vec::new();
+        if space >= Space::ForOneStock {
+            unfinished = self.tape.wanted(cx.limits, session);
+        }
+        if LotRoom::of(space, session, self.portion).takes_stock() {
+            unfinished.extend(self.tape.wanted_of_refill(session));
+            unfinished.extend(session.lots_in_flight());
+        }
+        let saved = Saved { session, holdings: &self.holdings, blobs: &self.blobs };
+        let portion = Portion::take(cx, &saved, unfinished, left);
+        if std::mem::replace(&mut self.portion, portion) != portion {
+            cx.changed = true;
+            cx.epoch += 1;
+        }
+        // What this turn erases is free only later.
+        if portion != Portion::default() {
+            cx.wake_at(cx.now() + cx.wait(Wait::Room));
+        }
+    }
+
     /// Says whether the session's certificate is here, and its outcome is not.
     pub fn await_outcome(&mut self, awaits: bool) {
         self.evaluation.awaits_outcome = awaits;
@@ -158,14 +190,16 @@ impl NightWork {
         space: Space,
     ) -> Option<Outcome> {
         let has_room = space >= Space::ForOneStock;
-        let room = LotRoom::of(space, session);
+        let room = LotRoom::of(space, session, self.portion);
+        self.tape.room = room;
         (self.dealer.room, self.holder.room, self.lots.room) = (room, room, room);
-        self.receiver.unwanted = match space {
+        let for_books = if self.portion.is_without_books { Space::Nothing } else { space };
+        self.receiver.unwanted = match for_books {
             Space::Nothing => cx.committee.all(),
             Space::OwnBook => cx.others(),
             _ => PartySet::default(),
         };
-        self.holder.lacks_disk = space < Space::OnlyBooks;
+        self.holder.lacks_disk = for_books < Space::OnlyBooks;
         self.receiver.plan = plan.cloned();
         let for_filers = plan.and_then(Plan::for_filers);
         if self.holdings.headers.plan.is_none() && for_filers.is_some() {
@@ -186,7 +220,7 @@ impl NightWork {
         if has_room {
             tape.stock_up(cx, from, session, self.evaluation.spent(), self.evaluation.used());
         }
-        if room == LotRoom::All {
+        if room.takes_stock() {
             tape.refill(cx, from, session);
         }
         self.is_behind = cx.io.effort.has_put_off;

@@ -104,6 +104,7 @@ impl Tasks {
         self.idle
             .retain(|id, _| cx.ledger.sessions.contains_key(id) && !self.works.contains_key(id));
         self.desk.share_room(cx, &self.results);
+        self.share_space(cx);
         for session in cx.awake() {
             let Some(work) = self.works.get_mut(&session.id) else { continue };
             let plan = self.proposals.agreed_plan(cx.limits, &session.terms);
@@ -146,6 +147,18 @@ impl Tasks {
         self.let_rest(cx);
     }
 
+    /// Shares the disk's free space among the sessions, in the ledger's order.
+    fn share_space(&mut self, cx: &mut Cx) {
+        let (mut sessions, mut left) = (Vec::from_iter(cx.awake()), cx.links.vacancy);
+        sessions.sort_by_cached_key(|session| session.rank(cx.committee));
+        self.desk.room.starved.clear();
+        for session in sessions {
+            let Some(work) = self.works.get_mut(&session.id) else { continue };
+            work.take_space(cx, session, self.desk.room.space(session), &mut left);
+            self.desk.room.starved.extend(work.portion.is_starved().then_some(session.id));
+        }
+    }
+
     /// Lets the sessions [rest](crate::context::rest) in which this party lacks and awaits nothing.
     fn let_rest(&self, cx: &mut Cx) {
         let is_settled = cx.thorough && cx.io.wake != Some(cx.now()) && self.records.is_current();
@@ -163,6 +176,7 @@ impl Tasks {
                     && session.closing.seals.contains(cx.me)
                     && self.proposals.plan(session.terms.proposal).is_some()
                     && self.desk.room.space(session) >= Space::OnlyBooks
+                    && !self.desk.room.starved.contains(&session.id)
                     && !self.desk.awaits_receipt(session)
                     && self.carriers.get(&session.id).is_none_or(Carrier::is_empty)
                     && !cx.io.asking.wants_any(is_about_it)

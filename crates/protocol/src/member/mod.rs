@@ -4,6 +4,7 @@ mod admission;
 pub(crate) mod desk;
 pub(crate) mod filing;
 pub(crate) mod heft;
+pub(crate) mod portion;
 pub(crate) mod proposals;
 pub(crate) mod resources;
 pub(crate) mod room;

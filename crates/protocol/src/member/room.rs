@@ -12,7 +12,7 @@ use crate::{
         cx::{Cx, Timer},
         waits::Wait,
     },
-    ledger::{Dealing, Lot, LotUse, Session},
+    ledger::{Dealing, Session},
     session::Motion,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,36 +36,6 @@ pub(crate) enum Space {
     ForTwoStocks,
 }
 
-/// The lots of a session that a party has the room to help with.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) enum LotRoom {
-    #[default]
-    All,
-    Masks,
-    /// The mask lots that end with the session. To vouch for the masks of kept arrays is to take
-    /// their night up.
-    PassingMasks,
-}
-
-impl LotRoom {
-    pub fn of(space: Space, session: &Session) -> Self {
-        match space {
-            Space::ForTwoStocks => Self::All,
-            Space::ForOneStock if session.preprocessing.refill.is_none() => Self::All,
-            Space::ForOneStock => Self::Masks,
-            _ => Self::PassingMasks,
-        }
-    }
-
-    pub fn takes(self, lot: &Lot) -> bool {
-        match self {
-            Self::All => true,
-            Self::Masks => lot.is_masks(),
-            Self::PassingMasks => lot.is_masks() && !matches!(lot.usage, LotUse::Keep),
-        }
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Room {
     /// The sessions that it makes stock and evaluates in.
@@ -76,6 +46,8 @@ pub(crate) struct Room {
     cramped: Option<Space>,
     /// For each session, runs from the first vote to make way for it.
     pleas: BTreeMap<SessionId, Timer>,
+    /// The sessions whose next books or lot the disk has no free space for.
+    pub starved: BTreeSet<SessionId>,
     /// The charges of the kept nights that this party has left out. They take none of its disk.
     pub left_out: u64,
 }

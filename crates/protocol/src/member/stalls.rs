@@ -151,6 +151,14 @@ impl Outlook<'_> {
                     PartySet::default(),
                 )
             }
+            Phase::Open | Phase::Evaluating
+                if is_wanted && self.desk.room.starved.contains(&session.id) =>
+            {
+                (
+                    "this node's disk is full; it goes on once some space is free",
+                    PartySet::default(),
+                )
+            }
             Phase::Open if self.lacks_holders(session) => {
                 let lost = Vec::from_iter(session.wanted_repairs().flat_map(|(_, inputs)| inputs));
                 let inputs = session.accepted().filter(|input| lost.contains(&&input.id));

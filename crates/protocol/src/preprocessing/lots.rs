@@ -19,7 +19,7 @@ use crate::{
     },
     dispersal::blobs::Blobs,
     ledger::Session,
-    member::room::LotRoom,
+    member::portion::LotRoom,
     online::opener::Subscription,
 };
 use bytes::Bytes;
@@ -54,7 +54,12 @@ pub(crate) struct Lots {
 impl Lots {
     pub fn open(disk: &mut dyn Disk, session: SessionId) -> Self {
         let drafts = Shelf::open(disk, PUBLIC, session, DRAFTS);
-        Self { in_flight: BTreeMap::new(), drafts, audits: Audits::default(), room: LotRoom::All }
+        Self {
+            in_flight: BTreeMap::new(),
+            drafts,
+            audits: Audits::default(),
+            room: LotRoom::default(),
+        }
     }
 
     pub fn advance(
@@ -124,7 +129,7 @@ impl Lots {
     ) {
         let is_dealing = session.lots_in_flight().any(|lot| lot.phase() == LotPhase::Dealing);
         let is_asking = self.in_flight.values().any(|work| work.king.is_asking());
-        if self.room != LotRoom::All || session.terms.cold || is_dealing || is_asking {
+        if !self.room.takes_stock() || session.terms.cold || is_dealing || is_asking {
             return;
         }
         for lot in session.lots_in_flight().filter(|lot| lot.phase() == LotPhase::Reducing) {

@@ -2,9 +2,10 @@
 
 use super::stock::{Ingredients, Stockroom};
 use crate::{
-    AttemptId,
+    AttemptId, Limits,
     context::cx::Cx,
-    ledger::{Session, TapeEntry},
+    ledger::{Lot, Session, TapeEntry},
+    member::portion::LotRoom,
     require,
 };
 use rayon::prelude::*;
@@ -33,12 +34,47 @@ struct Cursors {
 /// This party's stock, and its place in it.
 pub(crate) struct Tape {
     pub stock: Stockroom,
+    /// The lots that it may finish.
+    pub room: LotRoom,
     cursors: Cursors,
+}
+
+impl Cursors {
+    /// Whether an entry's items are needed soon. A cold session's laggard keeps to a window of its own, unless its next
+    /// step needs more.
+    fn is_near(&self, limits: &Limits, session: &Session, entry: &TapeEntry) -> bool {
+        let is_near = |(item, span): (&Item, &Range<u64>)| {
+            let window_end = self.used.get(*item) + session.window_bytes(limits) / item.bytes() + 1;
+            span.start < window_end.max(self.awaited.get(*item))
+        };
+        !session.terms.cold || entry.spans.iter().any(is_near)
+    }
 }
 
 impl Tape {
     pub fn new(stock: Stockroom) -> Self {
-        Self { stock, cursors: Cursors::default() }
+        Self { stock, room: LotRoom::default(), cursors: Cursors::default() }
+    }
+
+    /// The decided lots that this party has yet to finish, and would now if it had the disk.
+    pub fn wanted<'s>(&self, limits: &Limits, session: &'s Session) -> Vec<&'s Lot> {
+        let (cursors, attempt) = (&self.cursors, &session.online.attempt);
+        let (lacking, seen) = match cursors.attempt == attempt.id {
+            true => (&cursors.lacking[..], cursors.seen),
+            false => (&[][..], 0),
+        };
+        let entries = lacking.iter().copied().chain(seen..attempt.tape.len());
+        let entries = entries.map(|index| &attempt.tape[index]).filter(|entry| {
+            self.stock.shares(entry.lot).is_some() || cursors.is_near(limits, session, entry)
+        });
+        let lots = entries.filter_map(|entry| session.preprocessing.lots.get(&entry.lot));
+        lots.filter(|lot| !self.stock.is_finished(lot.id)).collect()
+    }
+
+    /// The same for a refill's lots.
+    pub fn wanted_of_refill<'s>(&self, session: &'s Session) -> Vec<&'s Lot> {
+        let lots = session.refill_under_way().into_iter().flat_map(|it| session.refilled_lots(it));
+        lots.filter(|lot| !self.stock.is_finished(lot.id)).collect()
     }
 
     /// Erases the items that were used up before `spent`, and seeks those that come after `used`.
@@ -72,37 +108,31 @@ impl Tape {
 
     /// Gets the items of a refill's decided lots, so that they are here when their attempt begins.
     pub fn refill(&mut self, cx: &mut Cx, from: &mut Ingredients, session: &Session) {
-        let Some(refill) = session.refill_under_way() else { return };
-        let lacking = session.refilled_lots(refill).filter(|lot| !self.stock.is_finished(lot.id));
-        for lot in Vec::from_iter(lacking.take(LOTS_AT_ONCE)) {
+        let mut lacking = self.wanted_of_refill(session);
+        lacking.retain(|lot| self.room.has_disk_for(lot));
+        for lot in lacking.into_iter().take(LOTS_AT_ONCE) {
             self.stock.obtain_items(cx, from, session, lot);
         }
     }
 
     /// Finishes the lots whose shares are at hand, and seeks the first few others.
     fn seek_lacking(&mut self, cx: &mut Cx, from: &mut Ingredients, session: &Session) {
-        let Cursors { lacking, awaited, used, .. } = &mut self.cursors;
-        let window_bytes = session.window_bytes(cx.limits);
-        // A cold session's laggard keeps to a window of its own, unless its next step needs more.
-        let is_near = |item: Item, span: &Range<u64>| {
-            let window_end = used.get(item) + window_bytes / item.bytes() + 1;
-            span.start < window_end.max(awaited.get(item))
-        };
         let mut sought = 0;
-        for index in std::mem::take(lacking) {
+        for index in std::mem::take(&mut self.cursors.lacking) {
             let entry = &session.online.attempt.tape[index];
             let Some(lot) = session.preprocessing.lots.get(&entry.lot) else { continue };
-            let is_wanted =
-                !session.terms.cold || entry.spans.iter().any(|(item, span)| is_near(*item, span));
-            let is_due = is_wanted && sought < LOTS_AT_ONCE;
-            let is_at_hand = self.stock.is_finished(lot.id) || self.stock.shares(lot.id).is_some();
+            let fits = self.room.has_disk_for(lot);
+            let is_due =
+                fits && sought < LOTS_AT_ONCE && self.cursors.is_near(cx.limits, session, entry);
+            let is_at_hand =
+                self.stock.is_finished(lot.id) || fits && self.stock.shares(lot.id).is_some();
             let is_here = if is_due || is_at_hand {
                 self.stock.obtain_items(cx, from, session, lot)
             } else {
                 false
             };
             if !is_here {
-                lacking.push(index);
+                self.cursors.lacking.push(index);
                 sought += usize::from(is_due);
             }
         }

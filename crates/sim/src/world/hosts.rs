@@ -323,6 +323,12 @@ impl World {
         self.tell_engine(party, Input::Resources(resources));
     }
 
+    /// Has a party's disk be full at so many bytes from now on, as if another program had taken the rest.
+    pub fn set_capacity(&mut self, party: Party, bytes: Option<u64>) {
+        self.nodes[party].capacity = bytes;
+        self.tell_engine(party, Input::ChoreDone);
+    }
+
     fn halt(&mut self, party: Party) {
         self.nodes[party].stop();
         self.deciders[party].note_stop();

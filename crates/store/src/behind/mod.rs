@@ -73,11 +73,17 @@ impl Queue {
 }
 
 impl Pending {
-    fn is_full(&self) -> bool {
-        let values = self.commits.iter().flat_map(|changes| changes.values().flatten());
-        self.commits.len() > MAX_PENDING_COMMITS
-            || values.map(Bytes::len).sum::<usize>() > MAX_PENDING_BYTES
+    fn bytes(&self) -> usize {
+        self.commits.iter().map(|changes| bytes_in(changes)).sum()
     }
+
+    fn is_full(&self) -> bool {
+        self.commits.len() > MAX_PENDING_COMMITS || self.bytes() > MAX_PENDING_BYTES
+    }
+}
+
+fn bytes_in(changes: &Changes) -> usize {
+    changes.values().flatten().map(Bytes::len).sum()
 }
 
 impl WriteBehind {
@@ -109,6 +115,11 @@ impl WriteBehind {
             drop(sender.send(durable));
         }
         Ok(())
+    }
+
+    /// The bytes of the values that the files may not have yet.
+    pub fn unwritten(&self) -> usize {
+        self.queue.lock().bytes() + bytes_in(&self.changes)
     }
 
     /// Waits until every commit that was handed over is finished.

@@ -17,7 +17,7 @@ use crate::{
     context::{chores::ChoreResult, cx::Cx},
     ledger::{Lot, LotUse, Session},
     member::filing::Filings,
-    member::room::LotRoom,
+    member::portion::LotRoom,
     require,
 };
 use bystander::Bystander;
