@@ -8,4 +8,5 @@ pub(crate) mod portion;
 pub(crate) mod proposals;
 pub(crate) mod resources;
 pub(crate) mod room;
+pub(crate) mod spare;
 pub(crate) mod stalls;

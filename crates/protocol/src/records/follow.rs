@@ -4,12 +4,18 @@
 
 use super::{
     comparison::{Claims, Comparison},
-    piece::{FRAMING, Head, Name, Piece},
+    piece::{FRAMING, Head, Kind, Name, Piece},
     signers::Signers,
     store::Store,
     wire::{Batch, Lane, NEWS_BYTES, News, Request, batch_bytes},
 };
-use crate::{Limits, context::cx::Cx};
+use crate::{
+    Limits,
+    context::{
+        cx::{Cx, Timer},
+        waits::Wait,
+    },
+};
 use std::{collections::BTreeMap, time::Duration};
 use tidewater_base::{Digest, Party, PartySet, codec};
 
@@ -44,6 +50,9 @@ struct Peer {
     claimed_at: Option<Duration>,
     /// By bank, the shortest of the pieces from it that found no room.
     refused: BTreeMap<Digest, Head>,
+    /// Runs once a record of its own has passed its share of the disk. To ask for its later ones would tell it that
+    /// this party has stored that one. So those come only by comparing, and its discards with them.
+    withheld: Option<Timer>,
 }
 
 enum FollowPhase {
@@ -98,6 +107,7 @@ impl Following {
     pub fn compare_again(&mut self, peer: Party) {
         self.peers[peer].phase = FollowPhase::default();
         self.peers[peer].refused.clear();
+        self.peers[peer].withheld = None;
         self.settled = None;
         let stale = self.asked.iter_mut().filter(|(request, _)| queue(**request) > 0);
         stale.for_each(|(_, peers)| peers.remove(peer));
@@ -105,9 +115,11 @@ impl Following {
 
     /// Compares again with the peers whose pieces would now fit. Replaced records, which a liar or a peer that was away
     /// still has, can fill a cap until their blanks or a floor come.
-    fn retry_refused(&mut self, store: &Store) {
+    fn retry_refused(&mut self, cx: &mut Cx, store: &Store) {
         for peer in self.followed().iter() {
-            if self.peers[peer].has_more_for(store) {
+            let own = &mut self.peers[peer];
+            let is_due = |timer| cx.after(timer, cx.wait(Wait::Discarded));
+            if own.has_more_for(store) || own.withheld.as_mut().is_some_and(is_due) {
                 self.compare_again(peer);
             }
         }
@@ -116,7 +128,7 @@ impl Following {
     /// Takes the answers in, and asks for more. Returns the heads of the pieces that it has stored.
     pub fn advance(&mut self, cx: &mut Cx, store: &mut Store, signers: &Signers) -> Vec<Head> {
         let mut stored = Vec::new();
-        self.retry_refused(store);
+        self.retry_refused(cx, store);
         if self.settled.replace(cx.others()) == Some(cx.others())
             && cx.io.asking.keep_standing(cx.io.reachable)
         {
@@ -150,8 +162,7 @@ impl Following {
                             if is_stored {
                                 stored.push(head);
                             } else if store.is_news(&head) {
-                                let known = peer.refused.entry(head.name.bank).or_insert(head);
-                                *known = std::cmp::min_by_key(*known, head, |head| head.len);
+                                peer.note_refusal(cx, party, store, head);
                             }
                         }
                     }
@@ -189,7 +200,7 @@ impl Following {
                 FollowPhase::Comparing(_) | FollowPhase::Shunned => {}
             }
         }
-        self.retry_refused(store);
+        self.retry_refused(cx, store);
         for (request, peers) in &self.asked {
             cx.io.asking.want((*request).into(), *peers, max_len(cx.limits, *request));
         }
@@ -198,6 +209,18 @@ impl Following {
 }
 
 impl Peer {
+    fn note_refusal(&mut self, cx: &Cx, party: Party, store: &Store, head: Head) {
+        let known = self.refused.entry(head.name.bank).or_insert(head);
+        *known = std::cmp::min_by_key(*known, head, |head| head.len);
+        // A bank knows its caps, and is told of copies that find no room.
+        let bank = &cx.identity.roster.cards()[party].name;
+        let is_untold = store.is_within_caps(&head) && !matches!(head.name.kind, Kind::Copy(_));
+        if is_untold && head.name.bank == Name::of_bank(bank) && self.withheld.is_none() {
+            tracing::error!(bank, "a bank's records have filled their share of this node's disk");
+            self.withheld = Some(Timer::default());
+        }
+    }
+
     fn has_more_for(&self, store: &Store) -> bool {
         self.refused.values().any(|head| !store.is_news(head) || store.fits(head))
     }
@@ -256,6 +279,7 @@ impl Peer {
         }
         match self.phase {
             FollowPhase::Comparing(_) => {}
+            FollowPhase::Following(_) if self.withheld.is_some() => {}
             FollowPhase::Following(position) => {
                 let bank = Name::of_bank(&cx.identity.roster.cards()[party].name);
                 let is_cramped = self.refused.contains_key(&bank);

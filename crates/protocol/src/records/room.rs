@@ -1,9 +1,9 @@
-//! The room that a party has for copies.
+//! The room that a party has for copies, and for all of one bank's records.
 //!
 //! Old results have no bound, so no fixed cap would do. Each bank gets a part of the holder's disk. Holders thus
 //! differ in what they take, and one that has refused a copy [tells its bank](super::Lane::Cramped).
 
-use crate::Resources;
+use crate::{Resources, context::cx::Cx, member::spare::Spare};
 
 /// The longest copy. It has a job, its outcome and the readers' parts.
 pub const MAX_COPY: usize = 4 * crate::MAX_DOCUMENT;
@@ -19,19 +19,30 @@ pub(crate) struct RecordsRoom {
     pub cap: u64,
     /// The longest result that this party seals, or opens.
     pub longest: usize,
+    /// The bytes of each other bank's records, of all kinds.
+    pub share: u64,
+    /// The host's disk, with what records took of it when that was measured.
+    disk: Option<u64>,
 }
 
 impl RecordsRoom {
     pub fn new(least: u64) -> Self {
-        Self { least, cap: least, longest: MAX_COPY }
+        Self { least, cap: least, longest: MAX_COPY, share: u64::MAX, disk: None }
     }
 
-    /// Follows the host, of whose disk copies already take `held` bytes. Says whether there is more room.
-    pub fn follow(&mut self, host: &Resources, held: u64, members: usize) -> bool {
+    /// Follows the host, of whose disk copies already take `held` bytes, and all records `in_all`. Says whether
+    /// there is more room for copies.
+    pub fn follow(&mut self, host: &Resources, [held, in_all]: [u64; 2], members: usize) -> bool {
+        self.disk = host.disk.map(|free| free.saturating_add(in_all));
         let (cap, longest) = (self.cap, self.longest);
         let disk = host.disk.map_or(0, |free| free.saturating_add(held));
         self.cap = (disk / DISK_PARTS / members as u64).clamp(self.least, MAX_CAPS * self.least);
         self.longest = host.headroom().longest_document().min(MAX_COPY);
         self.cap > cap || self.longest > longest
+    }
+
+    /// Follows the size of the nights.
+    pub fn follow_nights(&mut self, cx: &Cx) {
+        self.share = Spare::of(cx, self.disk).for_records();
     }
 }

@@ -258,7 +258,8 @@ impl Store {
 
     /// Fits the room for copies to the host. Says whether there is more of it.
     pub fn follow_host(&mut self, host: &Resources, members: usize) -> bool {
-        self.room.follow(host, self.used.values().map(|it| it.of_copies()).sum(), members)
+        let held = [Usage::of_copies, |it: Usage| it.bytes];
+        self.room.follow(host, held.map(|of| self.used.values().copied().map(of).sum()), members)
     }
 
     /// The same for this bank.
@@ -278,12 +279,24 @@ impl Store {
         self.usage(name.bank).may_become(self.usage_with(name, lens))
     }
 
-    /// Whether they have room for one more piece of a record.
+    /// Whether they have room for one more piece of a record, and so has its bank's share of the disk.
     pub fn fits(&self, head: &Head) -> bool {
+        let (Name { bank, kind, .. }, next) = (head.name, self.usage_with_piece(head));
+        self.is_within_caps(head)
+            && (bank == self.bank
+                || self.usage(bank).may_become_within(next, kind, self.room.share))
+    }
+
+    /// Whether any holder with the disk for it would take a piece.
+    pub fn is_within_caps(&self, head: &Head) -> bool {
+        self.usage(head.name.bank).may_become(self.usage_with_piece(head))
+    }
+
+    fn usage_with_piece(&self, head: &Head) -> Usage {
         let siblings = self.record(head.spot()).filter(|(index, (known, _))| {
             *index != head.index && known.digest == head.version.digest
         });
-        self.has_room(&head.name, siblings.map(|(_, (_, len))| len).chain([head.len]))
+        self.usage_with(&head.name, siblings.map(|(_, (_, len))| len).chain([head.len]))
     }
 
     /// Saves a piece that is known to be its bank's, if it is news and fits. Says whether it did.

@@ -418,6 +418,7 @@ impl Records {
         if !self.signers.knows_eras && !cx.io.has_left() {
             return self.hold_acks(cx);
         }
+        self.store.room.follow_nights(cx);
         self.scrub(cx);
         if self.store.drop_damaged(cx.disk) {
             tracing::warn!("a record is damaged on this disk, and is being fetched again");

@@ -25,6 +25,12 @@ const MAX_RECEIPT: u32 = 16 << 10;
 /// that night's other records, orders, and a job that moves from one result's record to the next.
 pub(super) const FULL_PERCENT: u64 = 93;
 
+/// What a piece takes of the disk beside its body.
+const BYTES_FOR_EACH_PIECE: u64 = 512;
+
+/// Whole results leave one part in so many of a bank's share of the disk to its books and orders.
+const FOR_BOOKS_ONE_IN: u64 = 8;
+
 /// Whether every floor clears such a piece away.
 fn is_blank(kind: Kind, len: u32) -> bool {
     kind.is_discarded(len) && kind.floor() == FLOOR
@@ -43,6 +49,8 @@ pub(crate) struct Usage {
     /// How many of those are the blanks of discarded records.
     blanks: u64,
     others: u64,
+    /// What all of them take of the disk.
+    pub bytes: u64,
 }
 
 impl Usage {
@@ -57,6 +65,7 @@ impl Usage {
             remains: 0,
             blanks: 0,
             others: 0,
+            bytes: 0,
         }
     }
 
@@ -69,6 +78,7 @@ impl Usage {
     pub fn with(mut self, kind: Kind, len: u32) -> Self {
         let (account, charge) = self.charge(kind, len);
         *account += charge;
+        self.bytes += u64::from(len) + BYTES_FOR_EACH_PIECE;
         self.blanks += u64::from(is_blank(kind, len));
         self
     }
@@ -77,6 +87,7 @@ impl Usage {
     pub fn without(mut self, kind: Kind, len: u32) -> Self {
         let (account, charge) = self.charge(kind, len);
         *account -= charge;
+        self.bytes -= u64::from(len) + BYTES_FOR_EACH_PIECE;
         self.blanks -= u64::from(is_blank(kind, len));
         self
     }
@@ -108,6 +119,12 @@ impl Usage {
             && next.results <= self.cap.max(self.results)
             && next.copies <= self.copies_cap.max(self.copies)
             && next.parting <= (self.cap / PARTING_SHARE).max(self.parting)
+    }
+
+    /// Whether a change of a record of this kind stays within a share of the disk, or takes no more of that.
+    pub fn may_become_within(self, next: Self, kind: Kind, share: u64) -> bool {
+        let is_result = matches!(kind, Kind::Result(_) | Kind::Copy(_));
+        next.bytes <= self.bytes.max(share - if is_result { share / FOR_BOOKS_ONE_IN } else { 0 })
     }
 
     /// The bytes that it takes of the cap of books and orders, or of that of results if those are more.

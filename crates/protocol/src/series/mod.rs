@@ -11,6 +11,7 @@
 //!
 //! **Departures.** A write is not taken or refused whole. The job is built from it and the reviewed tables.
 
+mod allotting;
 mod api;
 mod catalogue;
 mod check;

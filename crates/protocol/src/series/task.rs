@@ -13,6 +13,7 @@ use crate::{
     Headroom, Ledger, MAX_DOCUMENT, MAX_TABLES, MIN_DEPOSIT, Request, Resources,
     context::{chores::ChoreResult, cx::Cx, pursuit::Pursuit, waits::Wait},
     decisions::{Subject, Value},
+    member::spare::Spare,
 };
 use bytes::Bytes;
 use std::{
@@ -30,6 +31,8 @@ pub(super) const MAX_LISTED_BYTES: usize = MAX_HELD * MAX_TABLES;
 /// A test run tries each series on its tables, so no version comes from this long before.
 const BEFORE_A_SWITCH: Duration = Duration::from_secs(600);
 const TOO_LONG: &str = "this node does without some tables, as they are too long for its memory";
+const BEYOND_SHARE: &str =
+    "this node does without an order's tables, as they pass their banks' shares of its disk";
 const TOO_LARGE: &str = "its night needs more disk or memory than a quorum's nodes have";
 
 pub(crate) struct Editor {
@@ -55,7 +58,11 @@ pub(crate) struct Editor {
     deposits_rest_until: BTreeMap<String, Duration>,
     /// The searches for deposits, by their numbers.
     deposit_pursuits: BTreeMap<u64, DepositPursuit>,
-    /// The deposits that it has logged as too long for its memory.
+    /// The disk that it last offered, and what its deposits took beside that.
+    disk: Option<(u64, u64)>,
+    /// The lengths of the documents that came when the disk had no space for them.
+    unsaved: BTreeMap<Digest, u64>,
+    /// The deposits that it has logged as too long for its memory or its disk.
     told: BTreeSet<u64>,
     /// The number of the last deposit at its first turn. A later one has its quorum without this party's lost disks.
     last_awaited: Option<u64>,
@@ -126,6 +133,8 @@ impl Editor {
             rests_until,
             deposits_rest_until,
             deposit_pursuits,
+            disk: None,
+            unsaved: BTreeMap::new(),
             told: BTreeSet::new(),
             last_awaited,
         }
@@ -212,8 +221,9 @@ impl Editor {
         self.pursuits.retain(|digest, _| wanted.contains(digest) && !self.stored.contains(digest));
         (&(&wanted - &self.stored) - &self.forgone).into_iter().for_each(|it| self.fetch(cx, it));
         wanted.extend(self.own_deposits(cx));
-        wanted.extend(self.for_deposits(cx));
+        wanted.extend(self.for_deposits(cx, resources));
         self.too_long.retain(|digest, _| self.pursuits.contains_key(digest));
+        self.unsaved.retain(|digest, _| wanted.contains(digest));
         self.forgone.retain(|digest| wanted.contains(digest));
         if cx.thorough {
             let spent = self.stored.extract_if(.., |digest| !wanted.contains(digest));
@@ -261,13 +271,14 @@ impl Editor {
     }
 
     /// The deposits to keep. It fetches those that it lacks, and tells the ledger which it has.
-    fn for_deposits(&mut self, cx: &mut Cx) -> Vec<Digest> {
+    fn for_deposits(&mut self, cx: &mut Cx, resources: &Resources) -> Vec<Digest> {
         let (deposits, bank) = (&cx.ledger.deposits, &cx.identity.roster.cards()[cx.me].name);
         let last_awaited = *self.last_awaited.get_or_insert(deposits.count);
         let is_lacking = |it: &Arc<Deposit>| !self.stored.contains(&it.digest);
         self.deposit_pursuits.retain(|number, _| deposits.all.get(number).is_some_and(is_lacking));
         self.told.retain(|number| deposits.all.contains_key(number));
         self.make_room(cx);
+        let beyond = self.beyond_shares(cx, resources);
         let (mut kept, mut awaited_bytes) = (Vec::new(), 0);
         for (&number, deposit) in &deposits.all {
             let is_holder = deposit.holders.contains(bank);
@@ -287,10 +298,11 @@ impl Editor {
             }
             awaited_bytes += if is_awaited && len.is_none() { deposit.len } else { 0 };
             match len {
-                None if is_too_long => {
+                None if is_too_long || beyond.contains(&number) => {
                     self.deposit_pursuits.remove(&number);
                     if self.told.insert(number) {
-                        tracing::warn!(deposit.prefix, "{TOO_LONG}");
+                        let cause = if is_too_long { TOO_LONG } else { BEYOND_SHARE };
+                        tracing::warn!(prefix = deposit.prefix, "{cause}");
                     }
                 }
                 None if is_awaited && awaited_bytes > self.longest() => {
@@ -308,6 +320,19 @@ impl Editor {
             kept.push(deposit.digest);
         }
         kept
+    }
+
+    /// The deposits that it lacks, and has no room for. More than t honest members have had room for a secure one.
+    fn beyond_shares(&mut self, cx: &Cx, resources: &Resources) -> BTreeSet<u64> {
+        let deposits = &cx.ledger.deposits;
+        let is_stored = |deposit: &Deposit| self.stored.contains(&deposit.digest);
+        if self.disk.map(|(offered, _)| offered) != resources.disk {
+            let stored = deposits.all.values().filter(|it| is_stored(it));
+            let lens = BTreeMap::from_iter(stored.map(|it| (it.digest, it.len as u64)));
+            self.disk = resources.disk.zip(Some(lens.values().sum()));
+        }
+        let spare = Spare::of(cx, self.disk.map(|(offered, held)| offered.saturating_add(held)));
+        deposits.beyond(spare, |deposit| deposit.is_secure || is_stored(deposit))
     }
 
     /// Ends the searches whose unfinished answers do not fit in memory, since liars may never finish theirs. Those for
@@ -340,6 +365,9 @@ impl Editor {
     /// Asks a deposit's holders for it. Liars may deposit again and again, so one that is not awaited takes an owner's turn.
     fn fetch_deposit(&mut self, cx: &mut Cx, number: u64, deposit: &Deposit, is_awaited: bool) {
         let &Deposit { digest, len, .. } = deposit;
+        if len as u64 > cx.links.vacancy.free {
+            return self.await_space(cx);
+        }
         let is_new = !self.deposit_pursuits.contains_key(&number);
         // A series may need the same document.
         if is_new && self.pursuits.contains_key(&digest) {
@@ -401,6 +429,9 @@ impl Editor {
 
     /// Asks those who have said that they have it, and after them anybody.
     fn fetch(&mut self, cx: &mut Cx, digest: Digest) {
+        if self.unsaved.get(&digest).is_some_and(|len| *len > cx.links.vacancy.free) {
+            return self.await_space(cx);
+        }
         let pursuit = self.pursuits.entry(digest).or_default();
         let untried = (cx.others() & cx.io.reachable) - pursuit.asked();
         let holds =
@@ -438,7 +469,16 @@ impl Editor {
         self.forgone.contains(&digest) || self.too_long.get(&digest).is_some_and(have_all)
     }
 
+    fn await_space(&self, cx: &mut Cx) {
+        cx.wake_at(cx.now() + cx.wait(Wait::Room));
+    }
+
     fn save(&mut self, cx: &mut Cx, digest: Digest, found: Document) {
+        let len = found.0.len() as u64;
+        if len > cx.links.vacancy.free {
+            self.unsaved.insert(digest, len);
+            return self.await_space(cx);
+        }
         DOCUMENTS.put_bytes(cx.disk, &digest, found.0);
         self.stored.insert(digest);
         self.pursuits.remove(&digest);

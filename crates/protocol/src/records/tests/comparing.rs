@@ -128,3 +128,69 @@ fn a_batch_is_bounded_and_is_read_only_once_it_is_paid_for() {
     let Batch { pieces, next } = codec::decode(&answer).unwrap();
     assert_eq!((pieces.len(), next.is_some()), (rig.bench.limits.list_len, true));
 }
+
+/// Party 0 has a disk of 200 MiB, and the peers hold bank 1's records of this kind, of 1 MiB each.
+fn flooded(kind: fn(u64) -> Kind) -> Rig {
+    let mut rig = Rig::new(1, |_| true);
+    rig.offer(200 << 20);
+    let (by, body) = (bank(1), Bytes::from(vec![7; 1 << 20]));
+    for number in 0..120 {
+        let named = (Name { kind: kind(number), ..name(1, 0) }, 1, Digest::default());
+        let piece = Piece::cut(&by, named, body.clone(), body.len()).remove(0);
+        assert!(rig.peers.0.put(&mut rig.peers.1, &piece));
+    }
+    rig.settle();
+    rig
+}
+
+impl Rig {
+    fn offer(&mut self, disk: u64) {
+        self.store.follow_host(&crate::Resources { disk: Some(disk), ..Default::default() }, 4);
+        self.station.bare_turn(&self.bench, |cx| self.store.room.follow_nights(cx));
+    }
+
+    /// Goes on until it compares with no peer.
+    fn settle(&mut self) {
+        let is_settled = |_| {
+            let requests = self.ask();
+            self.answer(requests);
+            self.following.followed().len() == 3
+        };
+        assert!((0..1000).any(is_settled));
+    }
+
+    /// The peers that it tells how far it has stored their records.
+    fn told(&mut self) -> Vec<Party> {
+        let tells = |request| matches!(request, Request::News(Lane::Rest | Lane::Cramped, _));
+        self.ask().into_iter().filter(|it| tells(it.1)).map(|it| it.0).collect()
+    }
+
+    fn mib_of(&self, party: Party) -> u64 {
+        self.store.usage(name(party, 0).bank).bytes >> 20
+    }
+}
+
+#[test]
+fn a_bank_fills_only_its_share_of_the_disk_and_is_not_told_that_the_rest_is_stored() {
+    let mut rig = flooded(Kind::Result);
+    assert_eq!((rig.mib_of(1), rig.told()), (87, vec![2, 3]));
+    let of_book = |by| Name { kind: Kind::Opening(Digest::default()), ..name(by, 0) };
+    for by in [1, 2] {
+        let piece = record(&bank(by), of_book(by), 2, vec![7]).remove(0);
+        assert!(rig.store.put(&mut rig.station.disk, &piece), "books come first");
+    }
+
+    rig.offer(0);
+    rig.settle();
+    assert_eq!(rig.mib_of(1), 87, "a smaller share erases nothing");
+    rig.offer(1 << 30);
+    rig.settle();
+    assert_eq!((rig.mib_of(1), rig.told()), (120, vec![1, 2, 3]));
+}
+
+#[test]
+fn copies_have_the_same_share_and_their_bank_is_told_that_some_are_left_out() {
+    let mut rig = flooded(Kind::Copy);
+    assert_eq!(rig.mib_of(1), 87);
+    assert!(rig.ask().contains(&(1, Request::News(Lane::Cramped, 0))));
+}

@@ -374,3 +374,36 @@ fn tables_are_secure_once_their_holders_are_a_quorum_of_a_smaller_roster() {
     hand_over(&mut rig, 0..5);
     assert!(!is_current_on_an_empty_disk(&rig));
 }
+
+#[test]
+fn tables_that_pass_one_banks_share_of_the_disk_are_fetched_once_more_banks_own_them() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let (mut station, mut editor) = started(&rig, 6);
+    // Each bank has 50 MiB, and all have 100 in common.
+    let small = crate::Resources { disk: Some(800 << 20), ..Default::default() };
+    let (digest, len) = (order_long(&mut rig, 0..2, "a").0, 200 << 20);
+    assert_eq!(rig.cast(0..1, Vote::Deposit(digest, len)), []);
+    assert_eq!(rig.cast(0..1, Vote::HoldsDeposit(1)), []);
+    for asked in [set([]), set([0])] {
+        station.bare_turn(&rig.bench, |cx| editor.advance(cx, &small, 0));
+        assert_eq!(station.asks(Request::Deposit(digest, len)), asked);
+        assert!(editor.is_current(&rig.bench.ledger));
+        rig.cast(1..2, Vote::Deposit(digest, len));
+    }
+}
+
+#[test]
+fn a_member_catches_up_without_a_quorums_deposit_that_is_too_long_for_its_memory() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let (digest, len) = (order_long(&mut rig, 0..1, "a").0, 200 << 20);
+    assert_eq!(rig.cast(0..1, Vote::Deposit(digest, len)), []);
+    assert_eq!(rig.cast(0..5, Vote::HoldsDeposit(1)), []);
+    for (mib, is_sought) in [(512, false), (2048, true)] {
+        let mut station = Station::new(&rig.bench, 6);
+        station.io.headroom = crate::Headroom(mib << 20);
+        let mut editor = Editor::load(&mut station.disk);
+        turn(&mut station, &rig, &mut editor);
+        assert_eq!(station.asks(Request::Deposit(digest, len)).is_empty(), !is_sought);
+        assert_eq!(editor.is_current(&rig.bench.ledger), !is_sought);
+    }
+}

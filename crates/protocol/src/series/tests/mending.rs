@@ -72,3 +72,59 @@ fn a_publication_needs_a_review_if_its_nights_terms_would_be_too_long() {
     let cause = objection_to_churn(1_000_000, 50_000, 255);
     assert!(cause.contains("at most 256 MiB"), "{cause}");
 }
+
+/// A member with this many MiB, which has all the series' documents.
+fn member_with(rig: &Rig, mib: u64) -> (Station, Editor) {
+    let mut station = Station::new(&rig.bench, 6);
+    station.io.headroom = crate::Headroom(mib << 20);
+    for (digest, document) in &rig.documents {
+        DOCUMENTS.put_bytes(&mut station.disk, digest, document.0.clone());
+    }
+    let editor = Editor::load(&mut station.disk);
+    (station, editor)
+}
+
+/// Whether a member says that it takes the candidate's publication, while nights take so many MiB.
+fn word(rig: &Rig, (station, editor): &mut (Station, Editor), in_use: u64) -> Option<bool> {
+    for _ in 0..2 {
+        station.now += std::time::Duration::from_secs(60);
+        station.bare_turn(&rig.bench, |cx| editor.advance(cx, &Default::default(), in_use << 20));
+    }
+    std::mem::take(&mut station.io.votes).into_iter().find_map(|vote| match vote {
+        crate::Vote::Series(_, Vote::Checked { takes_publication, .. }) => Some(takes_publication),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_member_takes_no_publication_that_it_lacks_the_memory_to_check_and_still_checks_a_review() {
+    let mut rig = Rig::running(terms(Disclosure::Alerts, "limits,cells"), &catalogue(0..20_000, 5));
+    let between = rig.publish(&catalogue(0..20_001, 5), &[]);
+    rig.publish(&catalogue(0..20_002, 5), &[]);
+    let mut member = member_with(&rig, 16);
+    assert_eq!(word(&rig, &mut member, 8), Some(false));
+    assert_eq!(word(&rig, &mut member, 0), Some(true), "the night has ended");
+
+    rig.check().unwrap();
+    rig.review(0..3, &between);
+    let words = [1, 8, 16].map(|mib| word(&rig, &mut member_with(&rig, mib), 0));
+    assert_eq!(words, [None, Some(false), Some(true)]);
+}
+
+#[test]
+fn a_member_catches_up_without_tables_once_an_honest_one_has_shown_them_to_be_too_long() {
+    let rig = Rig::running(terms(Disclosure::Alerts, ""), &catalogue(0..20_000, 5));
+    let digest = rig.series().reviewed.as_ref().unwrap().tables;
+    let (mut station, _) = member_with(&rig, 1);
+    DOCUMENTS.remove(&mut station.disk, &digest);
+    let (mut editor, request) = (Editor::load(&mut station.disk), crate::Request::Series(digest));
+    for answers in 0..4 {
+        station.now += std::time::Duration::from_secs(60);
+        (0..2).for_each(|_| turn(&mut station, &rig, &mut editor));
+        assert_eq!(editor.is_current(&rig.bench.ledger), answers > 2);
+        for peer in station.asks(request.clone()).iter().take(answers + 1) {
+            station.hear_parts(peer, &request, &rig.documents[&digest].0, 0..1);
+        }
+    }
+    assert!(station.asks(request).is_empty());
+}
