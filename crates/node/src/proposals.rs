@@ -5,7 +5,7 @@ use crate::{
     hub::{Hub, NodeView, blocking, unix_ms},
     names::check_name,
     queries::name_nights,
-    resources::too_heavy,
+    resources::{too_heavy, weigh_files},
     results::undecodable,
 };
 use bytes::Bytes;
@@ -21,8 +21,8 @@ use tidewater_tables::{
     plain_lines, program_with_readers, read_clearing, read_job,
 };
 
-/// Reads a program's tables.
-pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Problem> {
+/// Reads a program's tables, unless the node lacks the memory to work on them.
+pub(crate) fn job(hub: &Hub, program: Program, banks: &[String]) -> Result<Arc<Job>, Problem> {
     let job = match program {
         Program::Clearing {
             catalogue,
@@ -39,6 +39,7 @@ pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Proble
             let [register, readers] =
                 [register, readers].map(|it| it.map(Source::try_from).transpose());
             let (catalogue, currency) = (catalogue.try_into()?, currency.as_deref());
+            weigh_files(hub, [&catalogue])?;
             let job = read_clearing(
                 &catalogue,
                 register?.as_ref(),
@@ -54,6 +55,7 @@ pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Proble
         Program::Custom { source, tables, readers, read } => {
             let tables: Vec<_> =
                 tables.into_iter().map(Source::try_from).collect::<Result<_, _>>()?;
+            weigh_files(hub, &tables)?;
             let job = read_job(&Source::try_from(source)?.text()?, banks, &tables)?;
             let job = name_nights(job, read)?;
             program_with_readers(job, readers.map(Source::try_from).transpose()?.as_ref())
@@ -71,6 +73,7 @@ pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Proble
 
 /// The same for a series in this currency. A catalogue that names none is held to it, and its job names none.
 pub(crate) fn job_in(
+    hub: &Hub,
     series: Option<&str>,
     mut program: Program,
     banks: &[String],
@@ -78,13 +81,14 @@ pub(crate) fn job_in(
     if let Program::Custom { source, tables, .. } = &program {
         let tables: Vec<_> =
             tables.iter().cloned().map(Source::try_from).collect::<Result<_, _>>()?;
+        weigh_files(hub, &tables)?;
         check_limits_currency(&Source::try_from(source.clone())?.text()?, banks, &tables, series)?;
     }
     let Program::Clearing { currency: currency @ None, .. } = &mut program else {
-        return job(program, banks);
+        return job(hub, program, banks);
     };
     *currency = series.map(Into::into);
-    let job = Arc::unwrap_or_clone(job(program, banks)?);
+    let job = Arc::unwrap_or_clone(job(hub, program, banks)?);
     Ok(Job { source: library::with_currency(&job.source, None), ..job }.into())
 }
 

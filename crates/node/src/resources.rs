@@ -3,11 +3,13 @@
 use crate::{
     Config, Folder,
     api::{Code, Problem},
+    hub::Hub,
 };
 use rustix::process::{Resource, getrlimit};
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 use tidewater_base::Roster;
-use tidewater_protocol::{Resources, TooHeavy};
+use tidewater_protocol::{Heft, Resources, TooHeavy};
+use tidewater_tables::{Extent, MAX_ENTRIES, Source};
 
 /// The node's resources now. What `roster`'s sessions already hold on the disk counts as theirs to use.
 pub(crate) fn measure(folder: &Folder, config: &Config, roster: &Roster) -> Resources {
@@ -17,6 +19,7 @@ pub(crate) fn measure(folder: &Folder, config: &Config, roster: &Roster) -> Reso
     Resources {
         for_liars: committee.t() as u64 * tidewater_net::most_held_for_a_peer(committee.n),
         disk: free.map(|free| free + used).into_iter().chain(allowed).min(),
+        disk_for_faults: free.map(|free| free + used),
         held: config.hold.clone(),
         ..memory(config)
     }
@@ -27,6 +30,15 @@ pub(crate) fn memory(config: &Config) -> Resources {
     let host_memory = host_memory();
     let memory = config.memory_mib.map(|mib| mib.saturating_mul(1 << 20)).or(host_memory);
     Resources { memory, host_memory, ..Resources::default() }
+}
+
+/// Refuses files whose tables the node lacks the memory to work on.
+pub(crate) fn weigh_files<'a>(
+    hub: &Hub,
+    files: impl IntoIterator<Item = &'a Source>,
+) -> Result<(), Problem> {
+    let heft = |Extent { bytes, rows }| Heft::of_text(bytes, rows.min(MAX_ENTRIES));
+    hub.headroom().admit(files.into_iter().map(Source::extent).map(heft).sum()).map_err(too_heavy)
 }
 
 /// The refusal of tables that are too heavy for this node.

@@ -143,7 +143,8 @@ pub(crate) async fn show(
             None => earlier,
             Some(mut program) => {
                 queries::name_series(&mut program, NightName::of(&proposal.name).stem());
-                let own = Proposal { job: proposals::job(program, &banks)?, ..proposal.clone() };
+                let own =
+                    Proposal { job: proposals::job(&hub, program, &banks)?, ..proposal.clone() };
                 let own = queries::resolved_by_hand(&hub, &view, own, false)?;
                 proposals::preview(&own, &banks)?;
                 Some(("the given job".into(), own))

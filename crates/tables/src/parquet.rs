@@ -77,6 +77,18 @@ pub(crate) fn table(source: &Source, limit: usize) -> Result<Decoded, Error> {
     })
 }
 
+/// The size that a file's footer states.
+pub(crate) fn extent(file: &[u8]) -> Option<crate::Extent> {
+    let metadata = guarded(|| footer::read(file))?.ok()?;
+    let sum = |of: fn(&RowGroupMetaData) -> i64| {
+        let each =
+            metadata.row_groups().iter().map(|group| usize::try_from(of(group)).unwrap_or(0));
+        each.fold(0, usize::saturating_add).min(crate::source::MAX_FILE_BYTES)
+    };
+    let rows = sum(RowGroupMetaData::num_rows);
+    Some(crate::Extent { bytes: sum(RowGroupMetaData::total_byte_size), rows })
+}
+
 fn decode(file: &[u8], room: Allowance) -> Result<Decoded, Fault> {
     let metadata = footer::read(file)?;
     let columns = metadata.file_metadata().schema_descr().columns();

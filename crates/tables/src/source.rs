@@ -22,7 +22,7 @@ pub const MAX_ERRORS: usize = 20;
 pub(crate) const JOINED: &str = "holds several files one after another, of which only one would be \
     read; give each workbook or Parquet file by itself";
 
-const GZIP: &[u8] = &[0x1f, 0x8b];
+pub(crate) const GZIP: &[u8] = &[0x1f, 0x8b];
 /// How the container of Microsoft Office's older and encrypted files begins.
 const COMPOUND_FILE: &[u8] = &[0xd0, 0xcf, 0x11, 0xe0];
 

@@ -164,7 +164,13 @@ impl Hub {
 
     /// What the host can spare now for the sessions of this roster.
     pub fn resources(&self, roster: &Roster) -> Resources {
-        resources::measure(&self.folder, &self.config, roster)
+        let own = resources::measure(&self.folder, &self.config, roster);
+        // If a quorum has the disk for a fault, this node may at worst stall.
+        let budget = self.view().engine.disk_budget;
+        Resources {
+            disk_for_faults: own.disk_for_faults.map(|it| it.max(budget.unwrap_or(0))),
+            ..own
+        }
     }
 
     /// The memory in which the node may work on terms and tables.

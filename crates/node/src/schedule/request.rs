@@ -244,7 +244,7 @@ pub(crate) fn read_order(
                 was_fixed && !has_version || earlier.is_some_and(|it| has_waiting_copy(&it, &view)),
             )
         }
-        program if has_publisher && let Some(bare) = without_tables(&program, &banks) => {
+        program if has_publisher && let Some(bare) = without_tables(hub, &program, &banks) => {
             (bare.map_err(&blame)?.into(), false)
         }
         program => {
@@ -252,7 +252,7 @@ pub(crate) fn read_order(
             let before = view.newest_order(&timetable.prefix).or(earlier.as_ref());
             let had = before.and_then(|it| split_currency(&it.job.source).0);
             let is_clearing = matches!(program, Program::Clearing { .. });
-            let job = proposals::job_in(had, program, &banks).map_err(&blame)?;
+            let job = proposals::job_in(hub, had, program, &banks).map_err(&blame)?;
             super::check_groups(hub, &timetable.prefix, &job.source, &job)?;
             let in_force = is_clearing.then(|| floor::as_in_force(hub, &timetable.prefix, &job));
             (in_force.flatten().unwrap_or(job), has_publisher)
@@ -312,12 +312,12 @@ pub(crate) fn read_order(
 }
 
 /// The program alone, if the request gives it no tables.
-fn without_tables(program: &Program, banks: &[String]) -> Option<Result<Job, Problem>> {
+fn without_tables(hub: &Hub, program: &Program, banks: &[String]) -> Option<Result<Job, Problem>> {
     let mut program = program.clone();
     match &mut program {
         Program::Clearing { catalogue, .. } if *catalogue == TextFile::default() => {
             *catalogue = TextFile::new("the series", "cell,group,limit\ncell,group,0\n");
-            Some(proposals::job(program, banks).map(|job| split(&job).0))
+            Some(proposals::job(hub, program, banks).map(|job| split(&job).0))
         }
         Program::Custom { source, tables, readers, read: nights } if tables.is_empty() => {
             let read = || {

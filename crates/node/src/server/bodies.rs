@@ -7,16 +7,21 @@
 use crate::{
     api::{Code, MAX_BODY, Problem, Right},
     authorization,
-    hub::lanes::{BOOKS, CHANGES, LOOKS, Lane, Turn},
+    hub::{
+        Hub,
+        lanes::{BOOKS, CHANGES, LOOKS, Lane, Turn},
+    },
+    resources::too_heavy,
 };
 use axum::{
     body::{Body, HttpBody},
-    extract::{MatchedPath, Request},
+    extract::{MatchedPath, Request, State},
     http::Method,
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use std::{future::poll_fn, pin::Pin, time::Duration};
+use std::{future::poll_fn, pin::Pin, sync::Arc, time::Duration};
+use tidewater_protocol::{Headroom, Heft};
 use tokio::time::{Instant, timeout_at};
 
 /// A larger body waits for its turn.
@@ -47,11 +52,15 @@ fn sort(method: &Method, route: &str) -> (&'static Lane, usize) {
 }
 
 /// Receives a request's body, and answers it in its lane.
-pub(super) async fn receive(request: Request, next: Next) -> Response {
+pub(super) async fn receive(State(hub): State<Arc<Hub>>, request: Request, next: Next) -> Response {
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
     let (lane, most) = sort(request.method(), route);
     let (head, body) = request.into_parts();
-    match collect(body, lane, most).await {
+    // A job is weighed once it is here, so it must not end the node by its length alone.
+    let is_short = body.size_hint().upper().is_some_and(|len| len <= SMALL_BODY as u64);
+    let is_weighed = !is_short && !std::ptr::eq(lane, &BOOKS);
+    let headroom = if is_weighed { hub.headroom() } else { Headroom::default() };
+    match collect(body, lane, most, headroom).await {
         Ok((bytes, _turn)) => lane.run(next.run(Request::from_parts(head, bytes.into()))).await,
         Err(problem) => problem.into_response(),
     }
@@ -62,6 +71,7 @@ async fn collect(
     mut body: Body,
     lane: &Lane,
     most: usize,
+    headroom: Headroom,
 ) -> Result<(Vec<u8>, Option<Turn<'_>>), Problem> {
     let broken = || Problem::invalid("the body broke off or came too slowly; send it again");
     let stated = body.size_hint().lower() as usize;
@@ -73,6 +83,7 @@ async fn collect(
         if size > most {
             return Err(Problem::too_large(most));
         }
+        headroom.admit(Heft::of_text(size, 0)).map_err(too_heavy)?;
         if size > SMALL_BODY && turn.is_none() {
             turn = Some(lane.turn(authorization::token()).await);
             began = Instant::now();
@@ -90,8 +101,9 @@ async fn collect(
     }
 }
 
-/// Refuses JSON with an array of more than `longest` values, or with more than `most` in all.
-pub(super) fn measure(json: &[u8], longest: usize, most: usize) -> Result<(), Problem> {
+/// Refuses JSON with an array of more than `longest` values, or with more than `most` in all. Gives about how many
+/// it has.
+pub(super) fn measure(json: &[u8], longest: usize, most: usize) -> Result<usize, Problem> {
     let mut lengths = vec![1];
     let mut values = 0;
     let mut parts = 0;
@@ -120,7 +132,7 @@ pub(super) fn measure(json: &[u8], longest: usize, most: usize) -> Result<(), Pr
             return Err(Problem::new(Code::Invalid, cause));
         }
     }
-    Ok(())
+    Ok(values)
 }
 
 /// Reads on past the quote that ends a string.
@@ -159,7 +171,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_body_that_trickles_is_cut_off() {
         let body = Body::new(Trickle(tokio::time::interval(Duration::from_secs(10))));
-        let ended = tokio::time::timeout(2 * PAUSE, collect(body, &LOOKS, MAX_BODY)).await;
+        let ended =
+            tokio::time::timeout(2 * PAUSE, collect(body, &LOOKS, MAX_BODY, Headroom::default()))
+                .await;
         assert!(ended.unwrap().unwrap_err().message.contains("too slowly"));
     }
 

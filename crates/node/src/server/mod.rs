@@ -57,7 +57,7 @@ pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
         .layer(from_fn_with_state(readers::ResultReaders::new(hub.clone()), readers::ration))
         .layer(from_fn_with_state(hub.clone(), policy::hold_books_back))
         .layer(from_fn(access::confirm))
-        .layer(from_fn(bodies::receive))
+        .layer(from_fn_with_state(hub.clone(), bodies::receive))
         .layer(from_fn_with_state(hub.clone(), access::guard))
         // These hold nothing about the consortium, so they need no token.
         .route("/", get(no_page))

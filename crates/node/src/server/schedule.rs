@@ -1,6 +1,6 @@
 //! Endpoints that set, show and end standing orders.
 
-use super::wire::{ConsentQuery, LedgerWait, Meant, Numbered, parse};
+use super::wire::{ConsentQuery, LedgerWait, Meant, Numbered, parse_job};
 use crate::{
     api::*,
     authorization,
@@ -139,7 +139,7 @@ pub(super) async fn set_schedule(
     let (revision, wait) = (numbered.revision()?, wait.duration()?);
     hub.view().check_membership()?;
     let (own, at_first) = (hub.clone(), hub.view().engine.decisions.clone());
-    let read = move || read_order(&own, parse_order(&body)?, consent.allow_unaggregated);
+    let read = move || read_order(&own, parse_order(&own, &body)?, consent.allow_unaggregated);
     let (asked, began) = (Arc::new(parsing(read).await?), Instant::now());
     let prefix = &asked.order.timetable.prefix;
     crate::control::policy::check(&hub.config.policy, prefix, &asked.order.job)?;
@@ -207,7 +207,7 @@ pub(super) async fn preview_schedule(
     body: Bytes,
 ) -> Result<Json<Preview>, Problem> {
     let preview = parsing(move || {
-        let (asked, view) = (read_order(&hub, parse_order(&body)?, false)?, hub.view());
+        let (asked, view) = (read_order(&hub, parse_order(&hub, &body)?, false)?, hub.view());
         let order = asked.foresee(&view);
         let mut preview = schedule::preview(&hub, &order, &view)?;
         preview.order = Some(order.as_shown());
@@ -225,10 +225,12 @@ pub(super) async fn preview_schedule(
     preview.await.map(Json)
 }
 
-fn parse_order(body: &Bytes) -> Result<ScheduleRequest, Problem> {
-    parse(body).map_err(|problem| match problem.message.contains("unknown field `cutoff_utc`") {
-        true => Problem::invalid(r#"`cutoff_utc` is gone; give `"cutoff": "HH:MM UTC"`"#),
-        false => problem,
+fn parse_order(hub: &Hub, body: &Bytes) -> Result<ScheduleRequest, Problem> {
+    parse_job(hub, body).map_err(|problem| {
+        match problem.message.contains("unknown field `cutoff_utc`") {
+            true => Problem::invalid(r#"`cutoff_utc` is gone; give `"cutoff": "HH:MM UTC"`"#),
+            false => problem,
+        }
     })
 }
 

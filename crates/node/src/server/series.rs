@@ -1,6 +1,6 @@
 //! Endpoints that show a series, publish its tables and review them.
 
-use super::wire::{LedgerWait, Numbered, parse};
+use super::wire::{LedgerWait, Numbered, parse_job};
 use crate::{
     api::*,
     authorization,
@@ -49,9 +49,10 @@ pub(super) async fn publish(
     let began = Instant::now();
     let currency = publications::await_currency(&hub, &prefix, wait).await?;
     let wait = wait.saturating_sub(began.elapsed());
+    let own = hub.clone();
     let made = parsing(move || {
-        let PublishRequest { program, holidays } = parse(&body)?;
-        let job = proposals::job_in(currency.as_deref(), program, &banks)?;
+        let PublishRequest { program, holidays } = parse_job(&own, &body)?;
+        let job = proposals::job_in(&own, currency.as_deref(), program, &banks)?;
         check_program_currency(&job.source, currency.as_deref()).map_err(Problem::invalid)?;
         Ok((Publication::of(revision, &job, &holidays).map_err(Problem::invalid)?, job))
     });

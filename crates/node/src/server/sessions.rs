@@ -1,6 +1,6 @@
 //! Endpoints that approve, follow and close sessions.
 
-use super::wire::{ConsentQuery, LedgerWait, Meant, Numbered, Wait, parse};
+use super::wire::{ConsentQuery, LedgerWait, Meant, Numbered, Wait, parse, parse_job};
 use crate::{
     api::*,
     authorization,
@@ -132,9 +132,9 @@ struct Previewed {
 
 async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
     let view = hub.view();
-    let hub = hub.clone();
+    let (hub, own) = (hub.clone(), hub.clone());
     let SessionRequest { name, mut program, cutoff_unix_s, cold } =
-        parsing(move || parse(&body)).await?;
+        parsing(move || parse_job(&own, &body)).await?;
     queries::name_series(&mut program, NightName::of(&name).stem());
     if let Program::Proposed(digest) = program {
         let proposal = terms::fetch_patiently(&hub, &name, digest).await?;
@@ -187,7 +187,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
                 let is_cold = view.newest_order(&prefix).is_some_and(|order| order.cold);
                 (job_of(&hub, &prefix)?, cold || is_cold, None)
             }
-            program => (proposals::job(program, &banks)?, cold, None),
+            program => (proposals::job(&hub, program, &banks)?, cold, None),
         };
         let in_force = is_clearing
             .then(|| floor::as_in_force(&hub, NightName::of(&name).stem(), &job))
@@ -268,8 +268,13 @@ pub(super) async fn terms(
     Path(name): Path<String>,
     body: Bytes,
 ) -> Result<Json<Terms>, Problem> {
+    let own = hub.clone();
     let request =
-        parsing(move || if body.is_empty() { Ok(TermsRequest::default()) } else { parse(&body) });
+        parsing(
+            move || {
+                if body.is_empty() { Ok(TermsRequest::default()) } else { parse_job(&own, &body) }
+            },
+        );
     terms::show(&hub, &name, request.await?).await.map(Json)
 }
 

@@ -1,7 +1,11 @@
 //! What all endpoints share: waits, JSON and the form of refusals.
 
 use super::bodies::measure;
-use crate::api::{Code, DECISION_WAIT_S, MAX_WAIT_S, Problem};
+use crate::{
+    api::{Code, DECISION_WAIT_S, MAX_WAIT_S, Problem},
+    hub::Hub,
+    resources::too_heavy,
+};
 use axum::{
     Json,
     body::to_bytes,
@@ -11,6 +15,7 @@ use axum::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 use tidewater_base::{Digest, Revision};
+use tidewater_protocol::{Headroom, Heft};
 use tidewater_tables::MAX_ENTRIES;
 use utoipa::IntoParams;
 
@@ -126,8 +131,19 @@ pub(super) struct Under {
 
 /// Parses a request that holds no secret.
 pub(super) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+    parse_within(Headroom::default(), body)
+}
+
+/// The same for one that may have a job, unless the node lacks the memory to work on that.
+pub(super) fn parse_job<T: DeserializeOwned>(hub: &Hub, body: &[u8]) -> Result<T, Problem> {
+    parse_within(hub.headroom(), body)
+}
+
+fn parse_within<T: DeserializeOwned>(headroom: Headroom, body: &[u8]) -> Result<T, Problem> {
     // A clearing job has up to five arrays of the greatest length.
-    measure(body, MAX_ENTRIES, 5 * MAX_ENTRIES + 1024)?;
+    let values = measure(body, MAX_ENTRIES, 5 * MAX_ENTRIES + 1024)?;
+    // Not every value is a label, but a table's first column is.
+    headroom.admit(Heft::of_text(body.len(), values / 2)).map_err(too_heavy)?;
     serde_json::from_slice(body).map_err(|cause| {
         Problem::invalid(format_args!("the body is not as /v1/openapi.json describes it: {cause}"))
     })

@@ -22,6 +22,8 @@ pub struct Resources {
     pub for_liars: u64,
     /// The bytes of disk that its sessions may use, if that is known.
     pub disk: Option<u64>,
+    /// The bytes that they could take before its disk is full, or that a quorum offers if that is more.
+    pub disk_for_faults: Option<u64>,
     /// The sessions that it is to do no work for, whatever they cost.
     pub held: BTreeSet<String>,
 }
@@ -36,6 +38,11 @@ impl Resources {
     pub fn headroom(&self) -> Headroom {
         let allowed = self.memory.map(|memory| memory.max(LEAST_HEADROOM));
         allowed.into_iter().chain(self.host_memory).min().map(Headroom).unwrap_or_default()
+    }
+
+    /// The same for a session that is past approval. To leave that out for fear of a fault would be one.
+    pub(crate) fn once_open(&self) -> Self {
+        Self { disk_for_faults: None, ..self.clone() }
     }
 
     /// Whether it has the memory for sessions that may take so much together, with faults.
@@ -58,8 +65,16 @@ impl Resources {
         } else if let Some((need, has)) = lacks(memory, self.memory) {
             format!("with liars it needs up to {need} MiB of memory, and this node may use {has}")
         } else {
-            let (need, has) = lacks(needs.disk_to_approve(), self.disk)?;
-            format!("it needs about {need} MiB of disk, and this node has {has}; free some")
+            let (usual, most) =
+                (needs.disk_to_approve(), needs.disk_to_approve() + needs.disk_for_faults);
+            let (_, has) = lacks(usual, self.disk).or(lacks(most, self.disk_for_faults))?;
+            let [usual, most] = [usual, most].map(|bytes| bytes.div_ceil(1 << 20));
+            let with_faults =
+                format!("if members fail it needs up to {most} MiB of free space; otherwise ");
+            format!(
+                "{}it needs about {usual} MiB of disk, and this node has {has}; free some",
+                if most > usual { &with_faults } else { "" }
+            )
         })
     }
 }
@@ -80,6 +95,21 @@ mod tests {
         };
         assert_eq!(resources.shortfall(&needing(1000)), None);
         assert!(resources.shortfall(&needing(1001)).unwrap().contains("up to 3002 MiB of memory"));
+    }
+
+    #[test]
+    fn a_lot_at_its_worst_needs_free_space_and_no_larger_offer() {
+        let needs =
+            Footprint { disk: 400 << 20, disk_for_faults: 500 << 20, ..Footprint::default() };
+        let shortfall = |offered: u64, free: u64| {
+            let (disk, disk_for_faults) = (Some(offered << 20), Some(free << 20));
+            Resources { disk, disk_for_faults, ..Resources::default() }.shortfall(&needs)
+        };
+        assert_eq!(shortfall(400, 900), None);
+        assert!(
+            shortfall(399, 900).unwrap().contains("about 400 MiB of disk, and this node has 399")
+        );
+        assert!(shortfall(899, 899).unwrap().contains("up to 900 MiB of free space"));
     }
 
     #[test]

@@ -40,8 +40,8 @@ pub(crate) struct Consent {
 struct Weight {
     /// It is unknown if the party lacks the memory even to compile the session's job.
     needs: Option<Footprint>,
-    /// Whether this party can afford the session. It is unknown again when the resources change.
-    is_affordable: Option<bool>,
+    /// Whether this party can afford the session, or why not. It is unknown again when the resources change.
+    verdict: Option<Result<(), String>>,
 }
 
 pub(crate) struct Desk {
@@ -143,18 +143,18 @@ impl Desk {
     pub fn set_resources(&mut self, resources: Resources) {
         if self.resources != resources {
             self.resources = resources;
-            self.weights.values_mut().for_each(|weight| weight.is_affordable = None);
+            self.weights.values_mut().for_each(|weight| weight.verdict = None);
         }
     }
 
     /// Works out whether this party can afford a session. Once it has approved one, a disk that has
     /// filled up since is no reason to stop: the estimate may be high, and the quorum may need it.
     pub fn weigh(&mut self, session: &Session, plan: &Plan) {
-        if self.weights.get(&session.id).is_none_or(|it| it.is_affordable.is_none()) {
+        if self.weights.get(&session.id).is_none_or(|it| it.verdict.is_none()) {
             let disk = self.resources.disk.filter(|_| !self.approves(&session.terms));
             let known = self.weights.get(&session.id).and_then(|it| it.needs);
             let needs = known.unwrap_or_else(|| plan.footprint().when(session.terms.cold));
-            let shortfall = Resources { disk, ..self.resources.clone() }.shortfall(&needs);
+            let shortfall = Resources { disk, ..self.resources.once_open() }.shortfall(&needs);
             self.note_weight(session, Some(needs), shortfall);
         }
     }
@@ -172,7 +172,12 @@ impl Desk {
                 "this node cannot afford a session"
             );
         }
-        self.weights.insert(session.id, Weight { needs, is_affordable: Some(lack.is_none()) });
+        self.weights.insert(session.id, Weight { needs, verdict: Some(lack.map_or(Ok(()), Err)) });
+    }
+
+    /// What this party lacks for a session, if it is known to lack anything.
+    fn shortfall(&self, session: &Session) -> Option<&String> {
+        self.weights.get(&session.id)?.verdict.as_ref()?.as_ref().err()
     }
 
     /// Why this party does no work for a session, if it does none.
@@ -180,7 +185,7 @@ impl Desk {
         if self.resources.held.contains(&session.terms.name) {
             return Some("this node is set to hold it, and does no work for it");
         }
-        if self.weights.get(&session.id).is_some_and(|it| it.is_affordable == Some(false)) {
+        if self.shortfall(session).is_some() {
             return Some("this node lacks the memory or the disk for it, and does no work for it");
         }
         // A vote alone stops nothing, or it would count as one more fault.
