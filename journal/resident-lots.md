@@ -1,5 +1,7 @@
 # A small or cold session's lots stay in memory
 
+**Outdated.** A finished lot's items are now always written, and memory is only a cache. See [asking for disk](asking-for-disk.md).
+
 > **Since then.** What stays in memory is now a finished lot's items, and not its slices. The limit is still 240 MiB, and holds for a large
 > stock too.
 

@@ -46,7 +46,6 @@ pub fn admit(job: Arc<Job>, members: &[String], allowance: Allowance) -> Result<
     if plan.shared().is_empty() && !declared.is_query() {
         return Err(refuse("a session needs a quorum of banks' books: give them an input".into()));
     }
-    check_inputs(&plan).map_err(refuse)?;
     let filers = plan.for_filers().map(|theirs| (theirs, MAX_BOOK_BYTES));
     for (side, most) in [(plan.clone(), MAX_BANKS_BOOK_BYTES)].into_iter().chain(filers) {
         let bytes = ring::bytes(&side.committed().0.concat()).max(side.part_bytes());
@@ -60,21 +59,6 @@ pub fn admit(job: Arc<Job>, members: &[String], allowance: Allowance) -> Result<
         }
     }
     Ok(plan)
-}
-
-/// Refuses an input for which no file could be read.
-fn check_inputs(plan: &Plan) -> Result<(), String> {
-    let Declarations { inputs, filer_inputs, .. } = plan.declarations();
-    for array in inputs.iter().chain(filer_inputs).map(|input| &input.array) {
-        let entries: usize = array.axes.iter().filter_map(|axis| plan.axis_len(axis)).product();
-        if entries > MAX_ENTRIES {
-            return Err(format!(
-                "the input `{}` has {entries} entries, and the limit is {MAX_ENTRIES}",
-                array.name
-            ));
-        }
-    }
-    Ok(())
 }
 
 /// Compiles a job with the whole proof of each gross, and says so if only those have no room.
@@ -144,6 +128,12 @@ fn check_members(job: &Job, declared: &Declarations, members: &[String]) -> Resu
 }
 
 fn check_labels(axis: &str, labels: &[String], declared: &Declarations) -> Result<(), String> {
+    if labels.len() > MAX_ENTRIES {
+        return Err(format!(
+            "the axis `{axis}` has {} labels, and the limit is {MAX_ENTRIES}",
+            labels.len()
+        ));
+    }
     let may_be_blank = declared.may_be_blank(axis);
     let is_register = declared.is_register(axis);
     // Only a list that is refused needs the set, which says where.
@@ -254,19 +244,6 @@ mod tests {
             job.params.insert(param.name.clone(), (0..len).map(|at| 1 << (at % 40)).collect());
         }
         job
-    }
-
-    #[test]
-    fn an_input_has_no_more_entries_than_a_file_can_give() {
-        let admitted = |side: usize| {
-            let source = format!(
-                "axis a = {side}\naxis b = {side}\ninput x[a, b]: field\noutput all: field = sum(x)"
-            );
-            let members = Vec::from_iter((0..4).map(|bank| bank.to_string()));
-            admit(Job { source, ..Job::default() }.into(), &members, Allowance::default()).map(drop)
-        };
-        admitted(2048).unwrap();
-        assert!(admitted(2049).unwrap_err().cause.contains("`x` has 4198401 entries"));
     }
 
     #[test]

@@ -8,8 +8,8 @@
 //! this keeps that byte's complement beside it, in the header's padding.
 
 use crate::files::checksum;
-use crate::twin::{self, PAGE, Twin};
 use crate::full::patiently;
+use crate::twin::{self, PAGE, Twin};
 use redb::{BackendError, StorageBackend};
 use std::borrow::Cow;
 use std::collections::BTreeMap;

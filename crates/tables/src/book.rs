@@ -150,11 +150,9 @@ fn read(
     let list = |axis| Listing::read(axis, salt, (inputs, &parts), demands.was_filed);
     let listing = declared.secret_axis().map(list).transpose()?;
     let secret = declared.secret_axis().zip(listing.as_ref());
-    let keys = inputs.iter().zip(&parts).map(|(it, own)| {
-        let keys = Keys::new(&it.array.axes, &labels, &own[0], 0)?;
-        Ok(keys.with_secret(secret.map(|(axis, listing)| (axis.name, listing))))
-    });
-    let keys = keys.collect::<Result<Vec<_>, Error>>()?;
+    let listed = secret.map(|(axis, listing)| (axis.name, listing));
+    let keys_of = |axes| Keys::of_input(axes, &labels).with_secret(listed);
+    let keys = Vec::from_iter(inputs.iter().map(|input| keys_of(&input.array.axes)));
     let tables =
         || keys.iter().zip(&parts).flat_map(|(keys, own)| own.iter().map(move |it| (keys, it)));
     all_of(tables().map(|(keys, sheet)| {

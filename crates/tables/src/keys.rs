@@ -227,12 +227,24 @@ impl KeyAxis<'_> {
 }
 
 impl<'a> Keys<'a> {
+    /// Those of a public table. No compiler has bounded its axes yet.
     pub fn new(
         axes: &'a [String],
         labels: &Labels<'a>,
         sheet: &Sheet,
         first_column: usize,
     ) -> Result<Self, Error> {
+        let keys = Self { first_column, ..Self::of_input(axes, labels) };
+        if keys.len() > MAX_ENTRIES {
+            let cause =
+                format!("an array over {axes:?} is past the limit of {MAX_ENTRIES} entries");
+            return Err(sheet.text.refusal(cause));
+        }
+        Ok(keys)
+    }
+
+    /// Those of an input, which may be as long as its plan has it.
+    pub fn of_input(axes: &'a [String], labels: &Labels<'a>) -> Self {
         let axis = |name: &'a String| {
             let positions = match labels.fixed_len(name) {
                 Some(len) => Positions::Numbered(len),
@@ -243,13 +255,7 @@ impl<'a> Keys<'a> {
             };
             KeyAxis { name, positions }
         };
-        let keys = Self { first_column, axes: axes.iter().map(axis).collect() };
-        if keys.len() > MAX_ENTRIES {
-            let cause =
-                format!("an array over {axes:?} is past the limit of {MAX_ENTRIES} entries");
-            return Err(sheet.text.refusal(cause));
-        }
-        Ok(keys)
+        Self { first_column: 0, axes: axes.iter().map(axis).collect() }
     }
 
     /// The same with a book's own keys on the axis of this name, if it has that.

@@ -87,3 +87,12 @@ fn no_json_row_has_a_key_twice() {
     assert!(String::from_utf8(to_json_columns(tables)).unwrap().contains(r#""name":"tenor__""#));
     assert_eq!(csv(&job, &outcome), "tenor,tenor,tenor_\n1M,4,8\n");
 }
+
+#[test]
+fn a_book_may_be_longer_than_any_public_table() {
+    let source = "axis a = 2100  axis b = 2100  input x[a, b]: field  output all: field = sum(x)";
+    let plan = compile(Job { source: source.into(), ..Job::default() }.into(), 4).unwrap();
+    let book = read_book(&plan, &banks(), &[Source::new("book", "a,b,x\n2099,2099,7\n")]).unwrap();
+    assert!(book.figures.len() > MAX_ENTRIES);
+    assert_eq!(book.figures.last(), Some(&7));
+}

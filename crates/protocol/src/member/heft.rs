@@ -12,7 +12,7 @@ use std::{fmt, iter::Sum, marker::PhantomData};
 use tidewater_base::codec;
 use tidewater_program::{FILER_AXIS, Job, READER_AXIS};
 
-/// Merging, compiling or rendering jobs takes up to so many times their heft. `tests/heft.rs` measures that.
+/// Merging, compiling or rendering jobs takes up to so many times their heft. See `journal/weighing-before-decoding.md`.
 const WORK_PER_HEFT: u64 = 3;
 /// What a node needs besides, unless that is over a quarter of its memory.
 const FOR_THE_REST: u64 = 128 << 20;

@@ -16,6 +16,7 @@ mod endings;
 mod expiry;
 mod faults;
 mod filers;
+mod full_disks;
 mod handover;
 mod hops;
 mod idle;

@@ -62,9 +62,9 @@ fn objection_to_churn(cells: usize, replaced: usize, width: usize) -> String {
 }
 
 #[test]
-fn a_publication_needs_a_review_if_no_book_could_be_read_for_its_night() {
+fn a_publication_needs_a_review_if_its_night_would_have_too_many_cells() {
     let cause = objection_to_churn(tidewater_program::limits::MAX_ENTRIES, 1, 1);
-    assert!(cause.contains("4194305 entries"), "{cause}");
+    assert!(cause.contains("4194305 labels"), "{cause}");
 }
 
 #[test]
