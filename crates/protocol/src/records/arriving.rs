@@ -77,7 +77,7 @@ impl Store {
         let key = (head.name.id(), head.version.digest);
         // They count towards the bank's cap. At that, a new version replaces the old one piece by piece.
         let count = self.arriving.counts.get(&head.name.bank).map_or(1, |count| count + 1);
-        let has_room = self.usage(head.name.bank).has_room_for(count * piece_bytes as u64);
+        let has_room = self.has_room_beside(head.name.bank, count * piece_bytes as u64);
         let is_begun = self.arriving.heads.contains_key(&key);
         let may_wait = has_room && head.count > 1 && self.has_other_whole(disk, &head);
         let mut tried = Vec::new();

@@ -287,6 +287,12 @@ impl Store {
                 || self.usage(bank).may_become_within(next, kind, self.room.share))
     }
 
+    /// Whether a bank's caps and its share of the disk hold so many more bytes.
+    pub(super) fn has_room_beside(&self, bank: Digest, bytes: u64) -> bool {
+        let usage = self.usage(bank);
+        usage.has_room_for(bytes) && (bank == self.bank || usage.bytes + bytes <= self.room.share)
+    }
+
     /// Whether any holder with the disk for it would take a piece.
     pub fn is_within_caps(&self, head: &Head) -> bool {
         self.usage(head.name.bank).may_become(self.usage_with_piece(head))
