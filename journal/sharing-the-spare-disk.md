@@ -23,6 +23,10 @@ A deposit that a quorum holds is always fetched. More than t honest members had 
 | No common part for deposits | The first bank to set a register's tables would wait for seven others on the target's disks |
 | A share for a series' older publications | A node of 0.6.0 waits for listed tables that a quorum has vouched for, so none may be dropped early. They keep their cap of 1 GiB, and only a publisher that a quorum has named can fill it |
 
+## A wrong guess
+
+The spare disk was first reckoned from the node's offer. Two seeds of the simulator then failed, in which members offer almost nothing and so refused honest records. A bank that sets `disk_mib` to one night would have met that on an empty disk. It is now reckoned from the host's free space.
+
 ## What it does not cover
 
 If an honest bank is above a share that has since shrunk, a restored holder takes back only that share. The bank itself, and every holder that has kept its disk, still have the rest.

@@ -19,7 +19,7 @@ pub(crate) fn measure(folder: &Folder, config: &Config, roster: &Roster) -> Reso
     Resources {
         for_liars: committee.t() as u64 * tidewater_net::most_held_for_a_peer(committee.n),
         disk: free.map(|free| free + used).into_iter().chain(allowed).min(),
-        disk_for_faults: free.map(|free| free + used),
+        host_disk: free.map(|free| free + used),
         held: config.hold.clone(),
         ..memory(config)
     }

@@ -165,12 +165,7 @@ impl Hub {
     /// What the host can spare now for the sessions of this roster.
     pub fn resources(&self, roster: &Roster) -> Resources {
         let own = resources::measure(&self.folder, &self.config, roster);
-        // If a quorum has the disk for a fault, this node may at worst stall.
-        let budget = self.view().engine.disk_budget;
-        Resources {
-            disk_for_faults: own.disk_for_faults.map(|it| it.max(budget.unwrap_or(0))),
-            ..own
-        }
+        Resources { quorum_disk: self.view().engine.disk_budget.unwrap_or(0), ..own }
     }
 
     /// The memory in which the node may work on terms and tables.

@@ -22,8 +22,10 @@ pub struct Resources {
     pub for_liars: u64,
     /// The bytes of disk that its sessions may use, if that is known.
     pub disk: Option<u64>,
-    /// The bytes that they could take before its disk is full, or that a quorum offers if that is more.
-    pub disk_for_faults: Option<u64>,
+    /// The bytes that they could take before its disk is full, if that is known.
+    pub host_disk: Option<u64>,
+    /// The bytes that a quorum offers. If that has the disk for a fault, this party may at worst stall.
+    pub quorum_disk: u64,
     /// The sessions that it is to do no work for, whatever they cost.
     pub held: BTreeSet<String>,
 }
@@ -42,7 +44,7 @@ impl Resources {
 
     /// The same for a session that is past approval. To leave that out for fear of a fault would be one.
     pub(crate) fn once_open(&self) -> Self {
-        Self { disk_for_faults: None, ..self.clone() }
+        Self { quorum_disk: u64::MAX, ..self.clone() }
     }
 
     /// Whether it has the memory for sessions that may take so much together, with faults.
@@ -67,7 +69,8 @@ impl Resources {
         } else {
             let (usual, most) =
                 (needs.disk_to_approve(), needs.disk_to_approve() + needs.disk_for_faults);
-            let (_, has) = lacks(usual, self.disk).or(lacks(most, self.disk_for_faults))?;
+            let (_, has) = lacks(usual, self.disk)
+                .or(lacks(most, self.host_disk).filter(|_| most > self.quorum_disk))?;
             let [usual, most] = [usual, most].map(|bytes| bytes.div_ceil(1 << 20));
             let with_faults =
                 format!("if members fail it needs up to {most} MiB of free space; otherwise ");
@@ -102,8 +105,8 @@ mod tests {
         let needs =
             Footprint { disk: 400 << 20, disk_for_faults: 500 << 20, ..Footprint::default() };
         let shortfall = |offered: u64, free: u64| {
-            let (disk, disk_for_faults) = (Some(offered << 20), Some(free << 20));
-            Resources { disk, disk_for_faults, ..Resources::default() }.shortfall(&needs)
+            let (disk, host_disk) = (Some(offered << 20), Some(free << 20));
+            Resources { disk, host_disk, ..Resources::default() }.shortfall(&needs)
         };
         assert_eq!(shortfall(400, 900), None);
         assert!(

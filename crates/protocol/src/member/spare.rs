@@ -22,7 +22,7 @@ pub(crate) struct Spare {
 }
 
 impl Spare {
-    /// `disk` is the party's disk for sessions, with what the data that is to be shared out took of it then.
+    /// `disk` is the [host's](crate::Resources::host_disk), with what the data that is to be shared out took then.
     pub fn of(cx: &Cx, disk: Option<u64>) -> Self {
         let open = cx.awake().map(|session| session.terms.disk.whole());
         let fitting = open.filter(|night| Some(*night) <= disk);

@@ -33,7 +33,7 @@ impl RecordsRoom {
     /// Follows the host, of whose disk copies already take `held` bytes, and all records `in_all`. Says whether
     /// there is more room for copies.
     pub fn follow(&mut self, host: &Resources, [held, in_all]: [u64; 2], members: usize) -> bool {
-        self.disk = host.disk.map(|free| free.saturating_add(in_all));
+        self.disk = host.host_disk.map(|free| free.saturating_add(in_all));
         let (cap, longest) = (self.cap, self.longest);
         let disk = host.disk.map_or(0, |free| free.saturating_add(held));
         self.cap = (disk / DISK_PARTS / members as u64).clamp(self.least, MAX_CAPS * self.least);

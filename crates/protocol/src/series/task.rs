@@ -58,7 +58,7 @@ pub(crate) struct Editor {
     deposits_rest_until: BTreeMap<String, Duration>,
     /// The searches for deposits, by their numbers.
     deposit_pursuits: BTreeMap<u64, DepositPursuit>,
-    /// The disk that it last offered, and what its deposits took beside that.
+    /// The host's disk as it was last measured, and what its deposits took beside that.
     disk: Option<(u64, u64)>,
     /// The lengths of the documents that came when the disk had no space for them.
     unsaved: BTreeMap<Digest, u64>,
@@ -326,12 +326,12 @@ impl Editor {
     fn beyond_shares(&mut self, cx: &Cx, resources: &Resources) -> BTreeSet<u64> {
         let deposits = &cx.ledger.deposits;
         let is_stored = |deposit: &Deposit| self.stored.contains(&deposit.digest);
-        if self.disk.map(|(offered, _)| offered) != resources.disk {
+        if self.disk.map(|(free, _)| free) != resources.host_disk {
             let stored = deposits.all.values().filter(|it| is_stored(it));
             let lens = BTreeMap::from_iter(stored.map(|it| (it.digest, it.len as u64)));
-            self.disk = resources.disk.zip(Some(lens.values().sum()));
+            self.disk = resources.host_disk.zip(Some(lens.values().sum()));
         }
-        let spare = Spare::of(cx, self.disk.map(|(offered, held)| offered.saturating_add(held)));
+        let spare = Spare::of(cx, self.disk.map(|(free, held)| free.saturating_add(held)));
         deposits.beyond(spare, |deposit| deposit.is_secure || is_stored(deposit))
     }
 

@@ -145,7 +145,8 @@ fn flooded(kind: fn(u64) -> Kind) -> Rig {
 
 impl Rig {
     fn offer(&mut self, disk: u64) {
-        self.store.follow_host(&crate::Resources { disk: Some(disk), ..Default::default() }, 4);
+        self.store
+            .follow_host(&crate::Resources { host_disk: Some(disk), ..Default::default() }, 4);
         self.station.bare_turn(&self.bench, |cx| self.store.room.follow_nights(cx));
     }
 

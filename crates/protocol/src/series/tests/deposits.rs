@@ -380,7 +380,7 @@ fn tables_that_pass_one_banks_share_of_the_disk_are_fetched_once_more_banks_own_
     let mut rig = Rig::new(terms(Disclosure::Groups, ""));
     let (mut station, mut editor) = started(&rig, 6);
     // Each bank has 50 MiB, and all have 100 in common.
-    let small = crate::Resources { disk: Some(800 << 20), ..Default::default() };
+    let small = crate::Resources { host_disk: Some(800 << 20), ..Default::default() };
     let (digest, len) = (order_long(&mut rig, 0..2, "a").0, 200 << 20);
     assert_eq!(rig.cast(0..1, Vote::Deposit(digest, len)), []);
     assert_eq!(rig.cast(0..1, Vote::HoldsDeposit(1)), []);
