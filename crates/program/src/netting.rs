@@ -42,9 +42,15 @@ pub fn nets_every_book(source: &str) -> bool {
 }
 
 /// The statements to judge a program by. The long clearing text has the alerts and nets of the short one.
+/// There are none if it hides a built-in function that is known here by its name.
 fn statements(source: &str) -> Option<Vec<Statement>> {
     let long = ClearingText::of_source(source).filter(|text| text.is_long);
-    parse(long.map(|text| text.simplest().source()).as_deref().unwrap_or(source)).ok()
+    let all = parse(long.map(|text| text.simplest().source()).as_deref().unwrap_or(source)).ok()?;
+    let hides = |statement: &Statement| match &statement.kind {
+        StatementKind::Function(own) => matches!(&*own.name, "abs" | "sum"),
+        _ => false,
+    };
+    (!all.iter().any(hides)).then_some(all)
 }
 
 fn nets_plainly(source: &str, may_omit_filers: bool) -> bool {
@@ -210,6 +216,15 @@ mod tests {
         let source = clearing_source(Disclosure::Alerts, false);
         assert_eq!(alerts_on_limits(&source.replace("> limit", "> 2 * limit")), [None, above]);
         assert_eq!(alerts_on_limits(&source.replace("sum(limit, group_of)", "cap")), [above, None]);
+    }
+
+    #[test]
+    fn a_programs_own_function_does_not_pass_for_the_built_in_one() {
+        let with = |line| format!("{line}\n{}", clearing_source(Disclosure::Alerts, false));
+        assert!(nets_every_book(&with("function size(v) = max(v, 0)")));
+        for line in ["function abs(v) = max(v, 0)", "function sum(v, over) = 2 * v"] {
+            assert!(!nets_plain_amounts(&with(line)) && alerts_on_limits(&with(line)) == [None; 2]);
+        }
     }
 
     #[test]
