@@ -21,7 +21,7 @@ use serde_json::json;
 use std::path::PathBuf;
 use tidewater_api::BookCheck;
 use tidewater_base::{Digest, Revision};
-use tidewater_filer::{Accepted, Carrier, Evidence, Filer, Night, Pins, Wishes};
+use tidewater_filer::{Accepted, Carrier, Evidence, Filer, Night, Pins};
 use tidewater_program::{
     Status,
     library::{ClearingText, Disclosure, Floor, clearing_source_with_filers},
@@ -210,11 +210,11 @@ impl<'a> Filing<'a> {
     /// Files it, or repeats that. It is read only for a night that a quorum has signed.
     fn file(&mut self, context: &Context, via: &Via, name: &str) -> Result<(Book, Accepted)> {
         let (filer, revision) = (self.filer, self.revision);
-        via.with_night(context, filer, name, |night, via, wishes| {
+        via.with_night(context, filer, (name, revision), |night, via, wishes| {
             self.open()?;
             let book = read_to_file(filer, &night, self.files.clone(), self.layout.as_ref())?;
             self.book.save_rejects(&BookCheck::of(&book))?;
-            let accepted = filer.file(&night, via, &book.figures, Wishes { revision, ..wishes })?;
+            let accepted = filer.file(&night, via, &book.figures, wishes)?;
             Ok((book, accepted))
         })
     }

@@ -29,7 +29,8 @@ pub struct Terms {
 impl Terms {
     pub fn run(self, context: &Context) -> Result<()> {
         let (filer, name) = (Filer::open(context.folder().path())?, &self.session);
-        let night = self.via.with_night(context, &filer, name, |night, _, _| Ok(night))?;
+        let sought = (&name[..], Default::default());
+        let night = self.via.with_night(context, &filer, sought, |night, _, _| Ok(night))?;
         if let Some(out) = &self.out {
             for (file, bytes) in job_files(night.plan().job(), &names(night.form().roster())) {
                 write_file(&out.join(file), &bytes, Readers::Usual)?;
@@ -66,7 +67,8 @@ impl Check {
     pub fn run(self, context: &Context) -> Result<()> {
         let (filer, name) = (Filer::open(context.folder().path())?, &self.session);
         let layout = needed_layout(&filer, &self.book.format)?;
-        let night = self.via.with_night(context, &filer, name, |night, _, _| Ok(night))?;
+        let sought = (&name[..], Default::default());
+        let night = self.via.with_night(context, &filer, sought, |night, _, _| Ok(night))?;
         filer.check_allowed(&night).map_err(classify)?;
         let book = BookCheck::of(&read(&night, self.book.open()?, layout.as_ref(), false)?);
         self.book.save_rejects(&book)?;

@@ -11,6 +11,7 @@ use std::{
     thread,
     time::Instant,
 };
+use tidewater_base::Revision;
 use tidewater_filer::{Carrier, Filer, FilingError, Night, RESPITE, SILENCE, Stage, Wishes};
 
 /// Takes a terminal's cursor to the start of its line, and erases that.
@@ -20,13 +21,13 @@ const BAR: usize = 30;
 const NEWS: usize = 50;
 
 impl Via {
-    /// Waits for the night, and then runs `work` within the same timeout. A night that a change of roster
+    /// Waits for the night of this revision of a book, and then runs `work` within the same timeout. A night that a change of roster
     /// drops is opened again, so then both begin anew.
     pub(super) fn with_night<T>(
         &self,
         context: &Context,
         filer: &Filer,
-        name: &str,
+        (name, revision): (&str, Revision),
         mut work: impl FnMut(Night, &[Carrier], Wishes) -> Result<T>,
     ) -> Result<T> {
         let is_watched = !context.json && stderr().is_terminal();
@@ -41,6 +42,7 @@ impl Via {
             None => handed_over.get_or_insert_with(Instant::now).elapsed() < SILENCE,
         };
         self.reach(context, filer, "Waiting for the night", shows, |via, wishes| {
+            let wishes = Wishes { revision, ..wishes };
             loop {
                 let found = filer.await_night(via, name, wishes).or_else(|cause| match cause {
                     FilingError::Outdated(_) | FilingError::Invalid(_) => Err(cause),
