@@ -8,7 +8,7 @@ use super::{
     keys::Keys,
 };
 use crate::{
-    Attested, EpochChange, Ledger,
+    Attested, Cutoff, EpochChange, Ledger,
     context::{
         cx::{Cx, Timer},
         waits::Wait,
@@ -45,6 +45,20 @@ pub(crate) struct Membership {
     signatures: Signatures,
     endings: Endings,
     pub certified: Option<Attested<EpochChange>>,
+}
+
+/// Whether a query waits for the change that this bank approves, which is to end the nights that it reads. It opens
+/// once the members step back from [`Stage::Near`].
+fn would_strand_a_query(cx: &Cx) -> bool {
+    let (ledger, own) = (cx.ledger, cx.decisions().latest(&Subject::Roster));
+    let is_ahead = |at| cx.clock.unix.as_secs() < at;
+    own.is_some_and(
+        |it| matches!(it.value, Value::ForgettingRoster { at: Some(at), .. } if is_ahead(at)),
+    ) && ledger.approvals.iter().any(|(terms, by)| {
+        by.len() >= cx.committee.quorum()
+            && terms.cutoff == Cutoff::Manual
+            && ledger.is_unopened_query(terms)
+    })
 }
 
 impl Membership {
@@ -160,7 +174,10 @@ impl Membership {
             _ if !obstacles.is_empty() => Stage::Near,
             Some(_) | None => Stage::Ready,
         };
-        let stage = self.steadied(cx, own, stage);
+        let mut stage = self.steadied(cx, own, stage);
+        if stage == Stage::Near && would_strand_a_query(cx) {
+            stage = Stage::Founded;
+        }
         if stage != own.stage {
             cx.vote(Vote { revision: own.revision, serial: own.serial, stage });
         }

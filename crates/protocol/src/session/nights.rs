@@ -149,7 +149,7 @@ impl Nights {
     }
 
     /// The nights that have crossed a switch, and have yet to open.
-    pub(super) fn waiting(&self) -> impl Iterator<Item = (&String, CarriedNight)> {
+    pub(crate) fn waiting(&self) -> impl Iterator<Item = (&String, CarriedNight)> {
         let waiting = self.phases().filter_map(|(name, phase)| match phase {
             NightPhase::Approved(night) => Some((name, night)),
             _ => None,

@@ -31,14 +31,16 @@ fn a_feed_that_is_late_at_every_bank_shuts_none_out() -> Outcome {
     Ok(())
 }
 
-/// The fifth book comes at 140 s, and all that run restart at 150 s.
+/// The fifth book comes at 140 s, and all that run restart at 150 s, 250 s and 350 s.
 #[test]
 fn a_late_night_waits_five_minutes_for_a_dead_member_also_across_a_restart() -> Outcome {
     let mut world = World::new(late_feed());
     let living = set(0..6);
-    world.play([Step::Crash(set([6])), Step::Wait(seconds(150))])?;
-    world.play([Step::Crash(living), Step::Restart(living)])?;
-    assert!((450..460).contains(&await_seal(&mut world)?));
+    world.play([Step::Crash(set([6])), Step::Wait(seconds(50))])?;
+    for _ in 0..3 {
+        world.play([Step::Wait(seconds(100)), Step::Crash(living), Step::Restart(living)])?;
+    }
+    assert!((440..450).contains(&await_seal(&mut world)?));
     world.finish()?;
     assert_eq!(tags(&mut world, 0), [1, 1, 1, 1, 1, 1, 0]);
     Ok(())

@@ -110,7 +110,8 @@ impl Dealer {
         require(is_pending || cx.ledger.has_disk_for_book(cx.committee, session))?;
 
         let Some((.., dealt)) = done.filter(|done| (done.0, done.1) == (purpose, book)) else {
-            require((cx.io.may_deal_book)(plan.job()))?;
+            // A query's pads hold no figure, and the other banks' result needs a quorum's.
+            require(session.terms.kept.is_query || (cx.io.may_deal_book)(plan.job()))?;
             let input = Input::new(cx.identity, session, plan, purpose, filings.figures(cx.disk)?);
             let first = session.dispersed_for_draft(cx.me, purpose.slot());
             let choose = || seeding::choose(cx, &input.shape, first, holdouts);

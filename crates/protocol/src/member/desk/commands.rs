@@ -74,6 +74,7 @@ impl Desk {
         }
         self.offer_disk(cx);
         self.list_terms(cx);
+        self.follow_extensions(cx);
         self.follow_cutoffs(cx);
         self.follow_books(cx, results);
     }

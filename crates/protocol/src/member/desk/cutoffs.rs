@@ -3,10 +3,7 @@
 use super::{Desk, times::Times};
 use crate::{
     Cutoff, Refusal, Reply, Terms,
-    context::{
-        cx::{Cx, Timer},
-        waits::Wait,
-    },
+    context::{cx::Cx, waits::Wait},
     decisions::{self, Subject, Value},
     ledger::Session,
     membership::freezes_bases,
@@ -157,6 +154,7 @@ impl Desk {
     /// Casts the votes on each open session's cut-off, and notes how long each session has waited.
     pub(crate) fn follow_cutoffs(&mut self, cx: &mut Cx) {
         let ledger = cx.ledger;
+        self.latecomers.tidy(cx);
         let mut times = BTreeMap::new();
         for session in cx.awake().filter(|session| !session.is_sealed()) {
             times.insert(session.terms.name.clone(), self.follow_cutoff(cx, session));
@@ -198,12 +196,7 @@ impl Desk {
             _ => {}
         }
 
-        let has_waited = if closing.is_late && session.has_books(cx.committee) {
-            cx.after(&mut times.latecomers, cx.wait(Wait::Latecomers))
-        } else {
-            times.latecomers = Timer::default();
-            false
-        };
+        let has_waited = self.latecomers.have_had_their_time(cx, session);
         let is_told = is_told(cx, &session.terms, closing.cutoff);
         if closing.is_late && (has_waited || is_told) && !closing.closes.contains(cx.me) {
             cx.motion(session, Motion::Close(closing.cutoff));

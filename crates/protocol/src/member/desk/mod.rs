@@ -4,6 +4,8 @@ mod approvals;
 mod books;
 mod commands;
 mod cutoffs;
+mod extensions;
+mod latecomers;
 mod queries;
 mod times;
 mod weighing;
@@ -18,6 +20,8 @@ use crate::{
     Ledger, Refusal, Resources, SessionId, Terms, TooHeavy, context::cx::Cx,
     decisions::OwnDecisions, ledger::Session, results::Results,
 };
+use extensions::{EXTENSIONS, Extensions};
+use latecomers::Latecomers;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, Revision, Table};
@@ -60,6 +64,8 @@ pub(crate) struct Desk {
     weights: BTreeMap<SessionId, Weight>,
     /// For each session that is not sealed.
     times: BTreeMap<String, Times>,
+    latecomers: Latecomers,
+    extensions: Extensions,
 }
 
 impl Desk {
@@ -78,6 +84,8 @@ impl Desk {
             room: Room::load(disk),
             weights: BTreeMap::new(),
             times: BTreeMap::new(),
+            latecomers: Latecomers::load(disk),
+            extensions: EXTENSIONS.salvage(disk, &()).unwrap_or_default(),
         }
     }
 

@@ -102,11 +102,14 @@ impl QueryWaits {
     }
 }
 
-/// Whether this party has its shares of every night that the session may yet find there.
+/// Whether this party has its shares of every night that the session may yet find there. Nobody awaits one that is
+/// passed over.
 fn has_shares(cx: &mut Cx, session: &Session) -> bool {
     let names = session.reading.nights.iter().flatten();
     names.filter_map(|name| cx.ledger.kept.named(name)).all(|night| {
+        let open = cx.ledger.session_named(&night.name);
         night.is_forgotten
+            || open.is_some_and(|open| cx.ledger.is_passed_over(cx.committee, open))
             || night.readable().is_some_and(|base| store::has_shares(cx.disk, &night.name, base))
     })
 }

@@ -10,8 +10,6 @@ pub(crate) struct Times {
     pub known: Option<Duration>,
     /// Since when its books have been due.
     pub due: Option<Duration>,
-    /// Runs while it is late, and has a quorum of books.
-    pub(super) latecomers: Timer,
     pub(super) query: QueryWaits,
 }
 
