@@ -101,7 +101,12 @@ fn describe_status(status: &Status) -> String {
         facts.extend(status.lacks.iter().map(|lack| ("Lacks", describe_lack(lack))));
         facts.extend(status.stall.iter().map(|stall| ("Log", describe_stall(stall))));
     }
-    facts.extend(status.sessions.iter().map(|session| ("Session", describe_session(session))));
+    let is_changing = status.handover.is_some() || status.upgrade.approval.is_some();
+    facts.extend(status.sessions.iter().map(|session| {
+        let mut offers = status.proposals.iter().filter(|it| it.proposal == session.proposal);
+        let is_held = is_changing && offers.any(|it| it.approved_by.len() >= *quorum);
+        ("Session", describe_session(session, is_held))
+    }));
     let is_left_out = |session: &&Session| {
         let has_spoken = session.filed.contains(bank) || session.cancelling.contains(bank);
         is_member && session.phase == Phase::Open && !session.approved && !has_spoken
@@ -230,11 +235,15 @@ fn describe_refused_votes(Peer { refused_votes, .. }: &Peer) -> Option<String> {
     (!odd.is_empty()).then(|| format!("; votes refused: {}", listed(&odd)))
 }
 
-fn describe_session(session: &Session) -> String {
+/// `is_held` says that a quorum has approved it while a change is under way.
+fn describe_session(session: &Session, is_held: bool) -> String {
     let filed = session.filed.len();
     let made = session.stock.towards(&session.demand);
     let stock = (100 * made).checked_div(session.demand.total()).unwrap_or(100);
     let mut state = match session.phase {
+        Phase::Approving if is_held => {
+            "approved by a quorum, and may have to await the change of roster or release".into()
+        }
         Phase::Approving => "awaits a quorum of approvals".into(),
         Phase::Open if session.passed_over => {
             "passed over, as nobody has filed; it takes books until it lapses".into()
@@ -298,7 +307,7 @@ impl Watch {
         context.wait(&self.patience, &self.session, |node, wait| {
             let progress = node.wait_session(&self.session, self.until, wait)?;
             let line = match &progress {
-                Progress::Running(session) => describe_session(session),
+                Progress::Running(session) => describe_session(session, false),
                 Progress::Delivered(result) if result.abandoned => {
                     format!("{}: abandoned", result.name)
                 }

@@ -21,7 +21,7 @@ const HEADER: [&str; 8] = ["group", "cell", "state", "limit", "own", "use %", "n
 /// The arguments of `report`.
 #[derive(Args)]
 pub struct ShowReport {
-    /// The session's name
+    /// The session's name, or `latest` for the newest result that has a report
     #[arg(default_value = "latest")]
     session: String,
     /// Which rows [default: breaches, and all of a group or in a workbook]
@@ -67,7 +67,8 @@ impl ShowReport {
             limit: self.limit,
         };
         let reader = ResultReader { context, patience: self.wait.then_some(&self.patience) };
-        let name = &reader.find(&self.session)?;
+        // The node knows which is the latest result that has a report.
+        let name = reader.find(&self.session).map(|_| &self.session)?;
         let Some(path) = self.out else {
             wanted.limit = wanted.limit.or((!context.json).then_some(SHOWN_ROWS));
             let report = reader.ask(|node| node.report(name, &wanted))?;

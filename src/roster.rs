@@ -398,8 +398,11 @@ fn describe(context: &Context, next: &Epoch, change: RosterChange) -> Result<()>
             nights.join(", ")
         ),
     };
+    let stops = String::from_iter(change.stops.iter().map(|cause| {
+        format!("WARNING: the change stops {cause}. Give it new tables just after the switch.\n")
+    }));
     let text = format!(
-        "{verb} roster {}.\nJoining: {}\nLeaving: {}\nNew card: {}\n{forgets}{outlook}",
+        "{verb} roster {}.\nJoining: {}\nLeaving: {}\nNew card: {}\n{forgets}{stops}{outlook}",
         change.successor,
         listed(&change.added),
         listed(&change.removed),

@@ -16,7 +16,7 @@ use std::{
     path::{Path, PathBuf},
 };
 use tidewater_node::{
-    ClientError,
+    Client, ClientError,
     api::{self, Code, DecisionKind, Program, ScheduleRequest, Timetable},
 };
 use tidewater_program::{declarations, library::split_currency};
@@ -52,11 +52,11 @@ pub struct PrefixArg {
 }
 
 impl PrefixArg {
-    fn find(&self, context: &Context) -> Result<Option<api::Schedule>> {
-        context.ask(|node| match &self.prefix {
+    fn find(&self, node: &Client) -> Result<Option<api::Schedule>, ClientError> {
+        match &self.prefix {
             Some(prefix) => node.schedule_of(prefix),
             None => node.schedule(),
-        })
+        }
     }
 }
 
@@ -78,7 +78,7 @@ pub struct Holidays {
 
 impl Holidays {
     fn change(self, context: &Context) -> Result<()> {
-        let Some(order) = self.which.find(context)? else {
+        let Some(order) = context.decide(&self.patience, |node| self.which.find(node))? else {
             return Err(Kind::Invalid.because(no_order(self.which.prefix)));
         };
         // The node takes months and days of one digit too.
@@ -302,7 +302,7 @@ impl ScheduleCommand {
                 context.print(&orders, text)
             }
             Self::Show(which) => {
-                let order = which.find(context)?;
+                let order = context.ask(|node| which.find(node))?;
                 let text = |own: &api::Schedule| {
                     let layout = own.layout.iter().map(|text| format!("Its layout:\n{text}\n"));
                     format!(

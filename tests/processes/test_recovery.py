@@ -49,7 +49,7 @@ def positions(node: Node, night: str) -> list[tuple[object, ...]]:
 def proves(node: Node, night: str, book: Path) -> bool:
     """Whether it gives a proof of this book that verifies with the node stopped."""
     proof = node.folder.with_suffix(".proof")
-    if node.answer("receipt", night, "--proof", proof).returncode:
+    if node.run("receipt", night, "--proof", proof).returncode:
         return False
     node.kill()
     verdict = node.json("verify", proof, "--book", book)
@@ -244,7 +244,7 @@ def test_the_nodes_key_alone_opens_nothing(consortium: Consortium) -> None:
     wipe(alder)
 
     def has_anything() -> bool:
-        proof = alder.answer("receipt", "monday", "--proof", consortium.root / "again.json")
+        proof = alder.run("receipt", "monday", "--proof", consortium.root / "again.json")
         return proof.returncode == 0 or any(own for *_, own in positions(alder, "monday"))
 
     (own_key,) = (alder.folder / "keys").glob("*.key")

@@ -83,6 +83,9 @@ pub struct RosterChange {
     /// The kept nights that the change ends, as its members are others.
     #[serde(default)]
     pub forgets: Vec<String>,
+    /// This bank's orders and approved sessions whose jobs cannot run with the new members, each with the cause.
+    #[serde(default)]
+    pub stops: Vec<String>,
 }
 
 /// Checks that each roster was handed over to by the one before it, and returns their fingerprints.

@@ -92,6 +92,9 @@ fn status(
     let usual = states().rev().max_by_key(|own| states().filter(|it| it == own).count());
     let usual = usual.expect("one has answered");
     let (mut text, mut others) = (aligned(&facts(usual)), serde_json::Map::new());
+    if missing && usual.night.is_none() {
+        text += "\nNo night is due yet, so no book is missing.\n";
+    }
     for (url, said) in urls.iter().zip(&said) {
         match said {
             Ok(state) if state == usual => {}

@@ -119,7 +119,11 @@ pub(crate) async fn state(
 ) -> Result<SeriesState, Problem> {
     let view = hub.view();
     let (state, series) = (view.series_state(prefix)?, view.series(prefix));
-    let last = series.and_then(|it| it.nights.iter().map(|night| night.name.clone()).max());
+    // New terms clear the list of nights, and leave the last that has opened.
+    let last = series.and_then(|series| {
+        let listed = series.nights.iter().map(|night| &night.name);
+        listed.chain(series.last.iter().map(|night| &night.name)).max().cloned()
+    });
     let Some(name) = session.clone().or(last) else { return Ok(state) };
     if !tidewater_protocol::orders::is_night_of(&name, prefix) {
         return Err(Problem::invalid(format_args!("{name:?} is no night of {prefix:?}")));

@@ -45,6 +45,23 @@ pub(crate) fn status(hub: &Hub, view: &NodeView) -> Result<Status, Problem> {
         forgetting: names(service, annex.forgetting.iter().copied()),
         stall: annex.stall.as_ref().map(|it| stall(service, it)),
     };
+    let with_policy = |status: &SessionStatus| {
+        let mut session = session(service, status);
+        let policy = &hub.config.policy;
+        let takes_books = status.phase <= protocol::Phase::Open && !status.filed.contains(&me);
+        let plan = view.plans.get(&status.name).filter(|_| takes_books && policy.limits_jobs());
+        if plan.is_some_and(|(_, plan)| {
+            !plan.declarations().is_query() && policy.objection_to(plan.job()).is_some()
+        }) {
+            let reason = "this bank's [policy] in node.toml forbids it, so it gets no book";
+            session.stall.get_or_insert(Stall {
+                seconds: 0,
+                reason: reason.into(),
+                waiting_for: Vec::new(),
+            });
+        }
+        session
+    };
     let now_unix_ms = unix_ms();
     let orders = view.scheduled(now_unix_ms / 1000);
     let access = service.network.port().access();
@@ -64,7 +81,7 @@ pub(crate) fn status(hub: &Hub, view: &NodeView) -> Result<Status, Problem> {
         disk_budget_bytes: view.engine.disk_budget,
         disk_charged_bytes: view.engine.disk_charged,
         disk_offered_bytes: view.engine.disk_offered,
-        sessions: view.engine.sessions.iter().map(|status| session(service, status)).collect(),
+        sessions: view.engine.sessions.iter().map(with_policy).collect(),
         owed_parts: view.engine.annexes.iter().map(owed).collect(),
         proposals: terms::proposed(view, service),
         awaiting: crate::control::awaiting::status(view, service),

@@ -25,6 +25,21 @@ impl OwnBooks {
         self.engine.verdict(asked, lag)
     }
 
+    /// Whether the ledger has accepted one of them, whichever disk dealt it.
+    pub fn has_receipt(&self) -> bool {
+        self.engine.counted.is_some()
+    }
+
+    /// Whether `recover` may bring back what this disk has lost of the one that counts.
+    pub fn may_recover(&self) -> bool {
+        self.engine.may_recover
+    }
+
+    /// Whether one has been sent, and may yet be accepted.
+    pub fn is_in_flight(&self) -> bool {
+        self.engine.in_flight.is_some()
+    }
+
     /// The answer to a job that follows a book which the node has taken.
     pub fn verdict(&self, view: &NodeView, asked: Asked, goal: BookGoal) -> BookVerdict {
         let judged = self.judge(view, asked);

@@ -9,12 +9,13 @@ use crate::{
     },
     error::folder_problem,
     hub::{Approved, Hub, NodeView, blocking, unix_ms},
+    proposals, schedule,
     service::Service,
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Card, Digest, PartySet, Revision, Roster};
 use tidewater_protocol::{
-    Refusal,
+    Cutoff, Proposal, Refusal,
     decisions::{self, Subject, Value},
     membership::{Change, Copies, Handover, HandoverPhase, PATIENCE_S},
 };
@@ -42,6 +43,27 @@ fn ended_nights(view: &NodeView, current: &Roster, next: &Roster) -> Vec<String>
     view.engine.kept.iter().filter(|_| ends_them).map(|night| night.name.clone()).collect()
 }
 
+/// The orders and the unsealed sessions whose jobs a change stops, as it does any with a table over `bank`.
+fn stopped_jobs(hub: &Hub, current: &Roster, next: &Roster) -> Vec<String> {
+    let [now, then] = [current, next].map(|roster| Vec::from_iter(roster.names()));
+    if now == then {
+        return Vec::new();
+    }
+    let view = hub.view();
+    let orders = view.given_orders().into_keys().filter_map(|prefix| {
+        Some((format!("the order {prefix:?}"), schedule::job_of(hub, &prefix).ok()?))
+    });
+    let unsealed = view.plans.iter().filter(|(name, _)| !view.is_sealed(name));
+    let sessions =
+        unsealed.map(|(name, (_, plan))| (format!("the session {name:?}"), plan.job().clone()));
+    let stopped = |(what, job)| {
+        let proposal = Proposal { name: "next".into(), job, cutoff: Cutoff::Manual, cold: false };
+        let cause = proposals::preview(&proposal, &then).err()?;
+        proposals::preview(&proposal, &now).is_ok().then(|| format!("{what}: {cause}"))
+    };
+    orders.chain(sessions).filter_map(stopped).collect()
+}
+
 impl Approved {
     /// Whether it would now end kept nights without the bank's word. They may have opened since its approval.
     pub(super) fn lacks_consent(&self, view: &NodeView, current: &Roster) -> bool {
@@ -64,7 +86,12 @@ pub(crate) async fn approve(
     let current = before.and_then(|id| later::roster(&view, id));
     let current = current.unwrap_or_else(|| service.identity.roster.clone());
     let epoch = next.clone();
-    let (roster, mut change) = blocking(move || examine(&shared, &current, &epoch)).await?;
+    let examined = blocking(move || examine(&shared, &current, &epoch)).await;
+    // Only a succession is judged without the ledger, which may have gone on to another roster.
+    let (roster, mut change) = examined.map_err(|refusal| match view.current() {
+        Err(doubt) if before.is_none() => crate::server::doubted(doubt, &refusal),
+        _ => refusal,
+    })?;
     let (serving, successor) = (service.identity.roster.id(), change.successor);
     crate::authorization::describe(format_args!("the roster {successor}"));
     if successor == serving {
@@ -265,6 +292,7 @@ fn examine(
             .is_some(),
         sessions: Vec::new(),
         forgets: ended_nights(&hub.view(), current, &roster),
+        stops: stopped_jobs(hub, current, &roster),
     };
     // The others count this bank among those that stay, and a node in a new folder brings nothing.
     if next.succession.is_none() && !change.stays && change.changed.contains(&own.name) {

@@ -167,6 +167,13 @@ impl NodeView {
         })
     }
 
+    /// Refuses unless this view has all that the ledger had decided when the node came to serve its roster. Only then
+    /// can it say that something does not exist. A bank that has left gets no later ledger.
+    pub fn current(&self) -> Result<(), Problem> {
+        self.service()?;
+        if self.engine.active || self.has_left() { Ok(()) } else { Err(self.inactive()) }
+    }
+
     /// The release that a roster ran, if this node knows that roster.
     pub fn release_of(&self, roster: Digest) -> Option<u32> {
         let mut since = self.epochs.iter().skip_while(|it| it.roster.predecessor != Some(roster));
@@ -377,7 +384,17 @@ impl NodeView {
             return Problem::new(Code::NotYet, message);
         }
         let Some((when, may_come)) = lost.or_else(|| self.awaited_approval(name)) else {
-            return Refusal::Unknown(name.to_owned()).into();
+            let is_unfit = self.engine.decisions.approvals().any(|(own, _)| own == name)
+                && self.session(name).is_none()
+                && !self.has_cancelled(name);
+            if !is_unfit {
+                return Refusal::Unknown(name.to_owned()).into();
+            }
+            let message = format!(
+                "the terms that this bank approved for {name:?} cannot run under this roster, as the \
+                 node's log says; approve new ones with a higher `--revision`"
+            );
+            return Problem::new(Code::NotFound, message);
         };
         let message = format!("this bank has approved no session named {name:?} yet");
         let code = if may_come { Code::NotYet } else { Code::NotFound };

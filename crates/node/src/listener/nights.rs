@@ -14,7 +14,7 @@ use std::{
 };
 use tidewater_base::{Digest, PublicKey};
 use tidewater_protocol::{
-    Engine, Missing,
+    Engine,
     filers::{Barred, Counter},
     ledger::Session,
     records::reader_mark,
@@ -110,9 +110,10 @@ pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights,
         let is_whole = view.has_left();
         return Ok(Nights { epochs: view.epochs, known_filers, is_whole, ..Nights::default() });
     }
-    let lacks_results = view.engine.lacks.iter().any(|lack| lack.what == Missing::Results);
-    let (words, known_filers, former_readers) =
-        service.query(|it, _| (words(it), it.known_filers(), it.records().readers())).await?;
+    // All are of one moment, as a night that leaves the ledger is in no list until its result is here.
+    let lists = |it: &Engine| (words(it), it.known_filers(), it.records().readers());
+    let ((words, known_filers, former_readers), lacks_results) =
+        service.query(move |it, _| (lists(it), it.lacks_results())).await?;
     blocking(move || {
         let mut nights =
             Nights { is_whole: !lacks_results, known_filers, former_readers, ..Nights::default() };

@@ -112,17 +112,61 @@ pub(super) fn previous_cutoff(
     results.truncate(results.iter().rposition(|it| it.name == name).unwrap_or(usize::MAX));
     results.retain(|it| own.is_with(NightName::of(&it.name)));
     let cutoffs = NightName::cutoffs(results.iter().map(|it| NightName::of(&it.name)).chain([own]));
-    let was_held = |night: &str| {
-        let has_ended = view.ending(night).is_some() || view.interruption(night).is_some();
-        has_ended || results.iter().any(|result| result.name == night)
-    };
     // A rerun stands for its night, and so has the same night before.
-    let (tonight, is_rerun) = (cutoffs[results.len()], own.night.is_some_and(was_held));
+    let (tonight, is_rerun) =
+        (cutoffs[results.len()], was_held(&view, own, results.iter().copied()));
     let mut earlier = Vec::from_iter(cutoffs.into_iter().zip(results));
     earlier.retain(|(cutoff, _)| *cutoff < tonight || *cutoff == tonight && !is_rerun);
     // Among equal cut-offs, such as none at all, the seals decide.
     earlier.sort_by_key(|(cutoff, _)| *cutoff);
     last_fitting(hub, &Vec::from_iter(earlier.into_iter().map(|it| it.1)), fits)
+}
+
+/// The results of all cut-offs before this one's, newest first, whenever they were sealed. A rerun stands for its night.
+pub(super) fn earlier_cutoffs(view: &NodeView, last: &ResultSummary) -> Vec<ResultSummary> {
+    let (mut results, own) = (view.in_seal_order(), NightName::of(&last.name));
+    results.retain(|it| own.is_with(NightName::of(&it.name)));
+    let cutoffs = NightName::cutoffs(results.iter().map(|it| NightName::of(&it.name)));
+    let mut ranked = Vec::from_iter(cutoffs.into_iter().zip(results));
+    // Among equal cut-offs, such as none at all, the seals decide.
+    ranked.sort_by_key(|(cutoff, _)| *cutoff);
+    let is_rerun = |at: usize| {
+        let ((cutoff, result), before) = (ranked[at], &ranked[..at]);
+        let alike = before.iter().rev().take_while(|(other, _)| *other == cutoff);
+        was_held(view, NightName::of(&result.name), alike.map(|(_, other)| *other))
+    };
+    let mut all = Vec::new();
+    let mut next = ranked.iter().position(|(_, it)| it.index == last.index);
+    while let Some(at) = next {
+        let is_before = |other: &usize| {
+            !ranked[*other].1.abandoned && (ranked[*other].0 < ranked[at].0 || !is_rerun(at))
+        };
+        next = (0..at).rev().find(is_before);
+        all.extend(next.map(|at| ranked[at].1.clone()));
+    }
+    all
+}
+
+/// Whether a session's night has ended, or is among these earlier results, so that the session is its rerun.
+fn was_held<'a>(
+    view: &NodeView,
+    session: NightName,
+    mut earlier: impl Iterator<Item = &'a ResultSummary>,
+) -> bool {
+    session.night.is_some_and(|night| {
+        let has_ended = view.ending(night).is_some() || view.interruption(night).is_some();
+        has_ended || earlier.any(|result| result.name == night)
+    })
+}
+
+/// The newest result that has a report. One that is abandoned or gone may have been that, so none before it is.
+pub(super) fn last_with_report(hub: &Hub) -> Result<Option<ResultSummary>, Problem> {
+    for result in hub.view().in_seal_order().into_iter().rev().take(LOOK_BACK) {
+        if result.abandoned || has_expired(hub, result)? || brief(hub, result)?.is_clearing {
+            return Ok(Some(result.clone()));
+        }
+    }
+    Ok(None)
 }
 
 /// [`previous_cutoff`], or else the last result of all. `before` is an index.

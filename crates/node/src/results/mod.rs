@@ -30,7 +30,7 @@ pub(crate) use self::{
     },
     own::{BookCopy, mark_lost_positions},
     read::{certificate, load, undecodable},
-    showing::choose,
+    showing::{choose, no_report},
     warnings::{publication, warnings},
 };
 
@@ -136,6 +136,21 @@ impl NodeView {
     }
 }
 
+/// The result that a request for a report means. `latest` passes over those that have none, such as a daily query's.
+pub(crate) async fn reported(hub: &Arc<Hub>, name: String) -> Result<String, Problem> {
+    if name != "latest" || hub.view().delivered(&name)?.name == name {
+        return Ok(name);
+    }
+    let hub = hub.clone();
+    blocking(move || {
+        let last = brief::last_with_report(&hub)?;
+        // Its own name may be one that two rosters have used.
+        let is_older = |it: &ResultSummary| hub.view().latest() != Some(it);
+        Ok(last.filter(is_older).map_or(name, |it| format!("{}@{}", it.name, it.roster)))
+    })
+    .await
+}
+
 /// [`with_verdict`] for what only a session that was not abandoned has.
 pub(crate) async fn with<T: Send + 'static>(
     hub: &Arc<Hub>,
@@ -212,8 +227,11 @@ fn tend(hub: &Arc<Hub>, has_given_up: bool) -> Result<(), Problem> {
         }
     }
     // A bank that was down has noted no publication for its nights, and the ledger keeps only the last nights'.
-    let fixed = view.engine.series.all.values().flat_map(|series| &series.nights);
-    for result in fixed.filter_map(|night| view.result(&night.name)) {
+    let fixed = view.engine.series.all.values().flat_map(|series| {
+        let listed = series.nights.iter().map(|night| &night.name);
+        listed.chain(series.last.iter().map(|night| &night.name))
+    });
+    for result in fixed.filter_map(|name| view.result(name)) {
         if !result.abandoned && read::has_expired(hub, result) == Ok(false) {
             drop(publication(hub, result));
         }

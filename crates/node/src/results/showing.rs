@@ -1,6 +1,7 @@
 //! Gives the part of a report that is asked for, for one night or for a trend over several.
 
 use super::{
+    brief::{brief, earlier_cutoffs},
     member::{WholeReport, report},
     read::has_expired,
     rows::{TrendOrder, is_own},
@@ -31,6 +32,10 @@ pub(crate) fn choose(
     }
     let report = |summary| report(hub, summary, shows_book);
     let newest = report(summary)?;
+    // No rows would pass for no breach.
+    if !newest.brief.is_clearing && (wanted.nights.is_some() || wanted.search.is_some()) {
+        return Err(no_report(&newest.summary.name));
+    }
     if let Some(group) = &wanted.group
         && !newest.has_group(hub, group)?
     {
@@ -48,6 +53,13 @@ pub(crate) fn choose(
         None => Ok(Chosen { nights: vec![(head, page(lines, wanted))], is_trend: false }),
         Some(nights) => trend(hub, head, lines, nights, wanted, report),
     }
+}
+
+/// The refusal to choose rows of a result that has none.
+pub(crate) fn no_report(name: &str) -> Problem {
+    Problem::invalid(format_args!(
+        "{name} is not the clearing job, so it has no report; name a night, or save its tables"
+    ))
 }
 
 fn page<T>(all: Vec<T>, wanted: &Selection) -> Vec<T> {
@@ -71,12 +83,15 @@ fn trend(
         matching.extend(places.filter(|place| seen.insert(place.clone())));
     };
     add(lines);
+    let before = earlier_cutoffs(&hub.view(), &newest.summary);
     let mut heads = vec![newest];
-    while heads.len() < nights
-        && let Some(name) = heads.last().and_then(|head| head.previous.as_ref())
-        && let Some(previous) = hub.view().result(name).cloned()
-        && !has_expired(hub, &previous)?
-    {
+    for previous in before {
+        if heads.len() == nights || has_expired(hub, &previous)? {
+            break;
+        }
+        if !brief(hub, &previous)?.is_clearing {
+            continue;
+        }
         let earlier = report(previous)?;
         let (lines, matching) = earlier.select(hub, wanted, usize::MAX)?;
         heads.push(earlier.head(wanted, matching));

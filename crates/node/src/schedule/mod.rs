@@ -7,6 +7,7 @@ mod consent;
 mod copies;
 mod endings;
 pub(crate) mod floor;
+mod holidays;
 mod host;
 mod inherited;
 mod keeping;
@@ -20,6 +21,7 @@ mod summary;
 
 pub(crate) use clocks::agreed_unix_ms;
 pub(crate) use consent::{check_book, check_night};
+pub(crate) use holidays::seen_holidays;
 pub(crate) use host::{OrderFeed, audit};
 pub(crate) use inherited::as_night;
 pub(crate) use lookalikes::check_groups;
@@ -43,6 +45,7 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         drop(orders::erase_spent(&hub).await);
         let view = hub.view();
         drop(endings::save(&hub, &view, std::mem::take(&mut is_first)).await);
+        drop(holidays::save(&hub).await);
         log_versions(&view, &mut versions);
         let has_news = |new: &NodeView| {
             new.engine.last_ended != view.engine.last_ended

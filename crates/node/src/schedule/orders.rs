@@ -33,7 +33,8 @@ impl NodeView {
         let all = self.orders.documents.iter();
         let documents = all.map(|(digest, order)| (*digest, order.for_engine().into())).collect();
         let interrupted = self.fates.keys().cloned().collect();
-        self.orders.for_engine = Orders { documents, interrupted }.into();
+        let seen_holidays = self.orders.for_engine.seen_holidays.clone();
+        self.orders.for_engine = Orders { documents, interrupted, seen_holidays }.into();
     }
 
     /// The bank's last decision on a prefix, in the ledger or on its way there.
@@ -73,11 +74,10 @@ impl NodeView {
 
     /// An order with its series' holidays on its calendar.
     pub fn with_holidays(&self, order: &Arc<Standing>) -> Arc<Standing> {
-        match self.followed(order).map(|series| series.holidays()).filter(|it| !it.is_empty()) {
-            Some(published_holidays) => {
-                Standing { published_holidays, ..Standing::clone(order) }.into()
-            }
-            None => order.clone(),
+        let published_holidays = self.order_view().published_holidays(&order.for_engine());
+        match published_holidays.is_empty() {
+            true => order.clone(),
+            false => Standing { published_holidays, ..Standing::clone(order) }.into(),
         }
     }
 

@@ -88,8 +88,13 @@ impl JobSource {
                 let mut refusal =
                     Problem::from(Refusal::Overruled(order.subject(), standing.into()));
                 if current.is_none() && !standing.ended {
-                    refusal.message +=
-                        ". This disk lacks that order; `tidewater recover` brings it back";
+                    let lack = "This disk lacks that order; `tidewater recover` brings it back";
+                    refusal.message = format!("{}. {lack}", refusal.message);
+                    // It may be this very order.
+                    if revision == standing.revision {
+                        let cause = format!("this bank has an order at revision {revision}");
+                        refusal = Problem::new(Code::NotYet, format_args!("{cause}. {lack}"));
+                    }
                 }
                 return Err(refusal);
             }

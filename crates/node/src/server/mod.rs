@@ -5,6 +5,7 @@ mod bodies;
 mod books;
 mod confirmations;
 mod connections;
+mod current;
 mod decisions;
 mod description;
 mod forgetting;
@@ -29,6 +30,7 @@ mod wire;
 pub(crate) use self::{
     access::is_for_tokens,
     connections::{BOUNDS, Listeners},
+    current::doubted,
     wire::finish,
 };
 
@@ -49,7 +51,9 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 /// Serves the API for as long as the runtime lives.
 pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
     let (guarded, description) = endpoints();
-    let guarded = guarded.layer(DefaultBodyLimit::disable());
+    let guarded = guarded
+        .layer(DefaultBodyLimit::disable())
+        .layer(from_fn_with_state(hub.clone(), current::doubt_refusals));
     let handlers = confirmations::Handlers(guarded.clone().with_state(hub.clone()));
     let app = guarded
         .layer(Extension(handlers))

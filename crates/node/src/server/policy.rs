@@ -1,20 +1,20 @@
 //! Tells a job that files a book why the bank's policy, or its order's lack of consent, forbids its night.
 
+use super::{current::doubted, wire::amend_refusal};
 use crate::{
     api::{Code, Doubt, Problem},
+    books::OwnBooks,
     control::policy::check,
     hub::{Hub, NodeView, blocking},
     proposals, schedule, terms,
 };
 use axum::{
-    body::to_bytes,
     extract::{MatchedPath, RawPathParams, Request, State, rejection::RawPathParamsRejection},
     http::Method,
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use std::sync::Arc;
-use tidewater_protocol::Phase;
 
 /// The routes that take a book, or wait for its receipt.
 fn is_about_a_book(method: &Method, route: &str) -> bool {
@@ -40,12 +40,24 @@ pub(super) async fn hold_books_back(
     let Err(mut forbidden) = check_session(&hub, &view, &name).await else {
         return next.run(request).await;
     };
-    let session = view.session(&name);
-    if session.map_or(view.result(&name).is_some(), |session| session.phase > Phase::Open) {
-        return explain(next.run(request).await, forbidden).await;
+    // An old view may lack a book that counts.
+    if let Err(doubt) = view.current() {
+        return doubted(doubt, &forbidden).into_response();
     }
-    let me = view.service.as_ref().map(|service| service.identity.me);
-    if session.zip(me).is_some_and(|(session, me)| session.filed.contains(&me)) {
+    let is_over = view.session(&name).is_none() && (view.has_run(&name) || view.ran_earlier(&name));
+    if is_over || view.is_sealed(&name) {
+        // A book that counts is answered as ever.
+        let explain = |refusal: Problem| {
+            let is_final = matches!(refusal.code, Code::Closed | Code::NotFound);
+            (is_final && refusal.may_count.is_none()).then_some(forbidden)
+        };
+        return amend_refusal(next.run(request).await, explain).await;
+    }
+    let books = match OwnBooks::of(&hub, &name).await {
+        Ok(books) => books,
+        Err(problem) => return problem.into_response(),
+    };
+    if books.has_receipt() || books.is_in_flight() {
         if request.method() != Method::POST {
             return next.run(request).await;
         }
@@ -80,17 +92,15 @@ async fn check_session(hub: &Arc<Hub>, view: &NodeView, name: &str) -> Result<()
     job.map_or(Ok(()), |job| check(policy, name, &job))
 }
 
-/// Gives the policy as the cause, if a sealed night has refused a book. A book that counts is answered as ever.
-async fn explain(response: Response, forbidden: Problem) -> Response {
-    if !response.status().is_client_error() {
-        return response;
+/// The refusal for a job whose book is not dealt, if that is why. Its verdict would only say that the book is awaited,
+/// and then that it was late.
+pub(super) async fn holds_back(hub: &Arc<Hub>, name: &str) -> Option<Problem> {
+    let view = hub.view();
+    view.current().ok()?;
+    let refusal = check_session(hub, &view, name).await.err();
+    let mut refusal = refusal.filter(|it| it.code == Code::Policy)?;
+    if !view.is_sealed(name) {
+        refusal.message += ". The node keeps the book, and sends it only if that changes in time";
     }
-    let (head, body) = response.into_parts();
-    let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
-    match serde_json::from_slice(&body) {
-        Ok(Problem { code: Code::Closed | Code::NotFound, may_count: None, .. }) => {
-            forbidden.into_response()
-        }
-        _ => Response::from_parts(head, body.into()),
-    }
+    Some(refusal)
 }

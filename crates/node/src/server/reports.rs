@@ -24,6 +24,7 @@ pub(super) async fn report(
     Path(name): Path<String>,
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
+    let name = results::reported(&hub, name).await?;
     records::secure_positions(&hub, &name).await;
     let shows_book = may_read_books(&hub);
     results::with(&hub, &name, move |hub, summary| {
@@ -41,16 +42,14 @@ pub(super) async fn report_csv(
     Path(name): Path<String>,
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
+    let name = results::reported(&hub, name).await?;
     records::secure_positions(&hub, &name).await;
     let shows_book = may_read_books(&hub);
     results::with(&hub, &name, move |hub, summary| {
         let chosen = results::choose(hub, summary, &wanted, shows_book)?;
         // A bare header would pass for a night without breaches.
         if chosen.newest().tally.is_none() {
-            let name = &chosen.newest().summary.name;
-            return Err(Problem::invalid(format_args!(
-                "{name} is not the clearing job, so it has no report; name a night, or save its tables"
-            )));
+            return Err(results::no_report(&chosen.newest().summary.name));
         }
         let csv = to_csv(&chosen);
         Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
@@ -84,6 +83,7 @@ pub(super) async fn workbook(
     Path(name): Path<String>,
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
+    let name = results::reported(&hub, name).await?;
     records::secure_positions(&hub, &name).await;
     let shows_book = may_read_books(&hub);
     results::with(&hub, &name, move |hub, summary| {

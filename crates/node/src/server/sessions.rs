@@ -341,7 +341,12 @@ pub(super) async fn cut_off(
     let wait = wait.duration()?;
     // The others' word may have been enough, also for a handover that waited for the session.
     if unfinished(&hub.view(), &name).is_ok() {
-        hub.decide(Command::CutOff(name, meant.revision()?), wait).await?;
+        let given = hub.decide(Command::CutOff(name.clone(), meant.revision()?), wait).await;
+        // The engine knows only the approvals whose terms are on this disk.
+        given.map_err(|refusal| match refusal.code {
+            Code::NotFound => hub.view().missing(&name),
+            _ => refusal,
+        })?;
     }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -54,6 +54,22 @@ pub(crate) async fn finish(mut response: Response) -> Response {
     response
 }
 
+/// A response, with another refusal in place of its own if `amend` gives one.
+pub(super) async fn amend_refusal(
+    response: Response,
+    amend: impl FnOnce(Problem) -> Option<Problem>,
+) -> Response {
+    if !response.status().is_client_error() {
+        return response;
+    }
+    let (head, body) = response.into_parts();
+    let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
+    match serde_json::from_slice(&body).ok().and_then(amend) {
+        Some(other) => other.into_response(),
+        None => Response::from_parts(head, body.into()),
+    }
+}
+
 /// The length of a long poll.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -37,7 +37,7 @@ fn a_restored_node_does_not_vouch_for_a_book_that_was_corrected() {
     let correction = signed(&consortium.banks[3]).unwrap();
     let assert_lost = |bank: &Bank| {
         assert_eq!(bank.client().submissions("night").unwrap()[0].state, SubmissionState::Replaced);
-        assert_eq!(code(bank.client().book_proof("night")), Code::NotFound);
+        assert_eq!(code(bank.client().book_proof("night")), Code::NotYet);
     };
     consortium.banks[3].restore(&backup);
     eventually("the correction's receipt", || signed(&consortium.banks[3]).is_some());

@@ -41,6 +41,11 @@ impl Engine {
         lacks
     }
 
+    /// Whether this party has yet to fetch a result, or its terms and roots.
+    pub fn lacks_results(&self) -> bool {
+        self.lacks().iter().any(|lack| lack.what == Missing::Results)
+    }
+
     /// Restores in turn would lose terms that each node was still fetching. Those that no honest peer is
     /// sure to have are not waited for.
     fn lacks_of_terms(&self) -> impl Iterator<Item = Lack> {

@@ -11,6 +11,7 @@
 mod api;
 mod calendar;
 mod due;
+mod earlier;
 mod late;
 mod memo;
 mod names;

@@ -383,7 +383,8 @@ impl DueSession {
             "a quorum has opened {name:?} on other terms, with digest {digest}; see `tidewater terms \
              {name}`, and approve them by hand"
         );
-        if !is_own && model.is_none() {
+        let earlier = view.earlier_terms(&self.order, &name, digest);
+        if !is_own && model.is_none() && earlier.is_empty() {
             return Ok(Remark::error(error));
         }
         let unknown = Setback::NotFound(format!("{name:?} has no terms with the digest {digest}"));
@@ -391,6 +392,7 @@ impl DueSession {
             || view.status.approvals.iter().any(|offer| offer.proposal == digest);
         let (key, proposals) =
             ((digest, model.as_ref().map(|model| model.digest)), &mut turn.tasks.proposals);
+        let order = self.order.clone();
         let opened = self.opened.get(turn.cx, key, |cx| {
             let encoded = match PROPOSALS.salvage_bytes(cx.disk, &digest) {
                 Some(encoded) => encoded,
@@ -409,7 +411,9 @@ impl DueSession {
             Ok(move || {
                 let opened = headroom.proposal(&encoded).map_err(Setback::invalid)?;
                 let opened = opened.filter(|opened| opened.name == name).ok_or(unknown)?;
-                let is_alike = model.is_none_or(|model| bare(&model.proposal) == bare(&opened));
+                let is_alike = is_own
+                    || model.is_some_and(|model| bare(&model.proposal) == bare(&opened))
+                    || !earlier.is_empty() && order.has_night_under(&earlier, &opened);
                 if is_alike { Ok(opened) } else { Err(Setback::Conflict(error)) }
             })
         })?;

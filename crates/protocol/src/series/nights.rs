@@ -17,7 +17,7 @@ impl Decisions {
     }
 
     /// How many banks' orders have approved this proposal for a night. An approval by hand has a number.
-    fn orders_for(&self, night: &str, proposal: Digest) -> usize {
+    pub(crate) fn orders_for(&self, night: &str, proposal: Digest) -> usize {
         let subject = Subject::Approval(night.to_owned());
         let all = self.rows().filter_map(|(_, row)| row.get(&subject));
         all.filter(|it| it.revision == Revision::BY_ORDER && it.in_force() == Some(proposal))

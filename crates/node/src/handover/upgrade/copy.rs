@@ -28,6 +28,7 @@ const SALVAGED: &[&str] = &[
     "result-cutoff",
     "result-reading",
     "sealed-book",
+    "seen-holidays",
     "stand-in-positions",
 ];
 /// The bytes that are copied between two commits.

@@ -6,7 +6,10 @@ use crate::{
     handover::upgrade::interrupted,
     hub::{Hub, NodeView, blocking},
     proposals, results,
-    server::wire::{Wait, json},
+    server::{
+        policy,
+        wire::{Wait, json},
+    },
 };
 use axum::{
     Json,
@@ -110,9 +113,27 @@ pub(crate) async fn verdict(
     };
     let (asked, goal) = (Asked::Filed { label, version }, until.unwrap_or_default());
     let mut views = hub.watch();
+    let mut forbidden = None;
     loop {
-        let mut verdict = OwnBooks::of(&hub, &name).await?.verdict(&hub.view(), asked, goal);
+        let books = OwnBooks::of(&hub, &name).await?;
+        let mut verdict = books.verdict(&hub.view(), asked, goal);
         let state = verdict.submission.as_ref().map(|own| own.state);
+        let is_unsent = state == Some(SubmissionState::Dealing) && !books.is_in_flight();
+        if is_unsent || verdict.reason == Some(word(Exclusion::Late)) {
+            // It reads the whole program, so it is asked once.
+            if forbidden.is_none() {
+                forbidden = Some(policy::holds_back(&hub, &name).await);
+            }
+            if let Some(Some(refusal)) = forbidden {
+                return Ok(Json(BookVerdict {
+                    verdict: Counting::NotCounted,
+                    reason: Some(word(refusal.code)),
+                    next: NextStep::Stop,
+                    refusal: Some(refusal),
+                    ..verdict
+                }));
+            }
+        }
         let is_running =
             |view: &NodeView| view.session(&name).is_some() && view.result(&name).is_none();
         let has_receipt = state == Some(SubmissionState::Accepted) && is_running(&hub.view());
@@ -184,7 +205,9 @@ pub(crate) async fn proof(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
 ) -> Result<Response, Problem> {
-    let own = OwnBooks::of(&hub, &name).await?.describe_or_last(&hub.view(), &name)?;
+    let books = OwnBooks::of(&hub, &name).await?;
+    let own = books.describe_or_last(&hub.view(), &name)?;
+    let lost = if books.may_recover() { Code::NotYet } else { Code::NotFound };
     let receipt = own.counted.or(own.interrupted).and_then(|counted| counted.receipt);
     blocking(move || {
         let result = hub.view().result(&name).cloned();
@@ -199,9 +222,8 @@ pub(crate) async fn proof(
         let terms =
             certificate.as_ref().map(|it| it.statement.proposal).or(claim.map(|it| it.proposal));
         let proposal = terms.map(|it| proposals::stored(&hub, it)).transpose()?.flatten();
-        let none = |advice| {
-            Problem::new(Code::NotFound, format!("this node keeps no proof for {name:?}{advice}"))
-        };
+        let none =
+            |advice| Problem::new(lost, format!("this node keeps no proof for {name:?}{advice}"));
         let proposal = proposal.ok_or_else(|| none(""))?;
         let Opening { posting, salt, .. } = (hub
             .transact(|disk| OPENINGS.salvage(disk, &input))?)

@@ -1,0 +1,130 @@
+"""A night keeps its terms, its tables and its date, whatever the series does afterwards."""
+
+import pytest
+from consortium import CATALOGUE, Consortium, Node, each, start
+from expected import expect, known_issue
+from steps import DAY, everyone, program, rows, warnings
+from test_series_terms import CUTOFF, FLOOR, TONIGHT, Series, is_open, scheduled, series
+
+import tidewater
+
+__all__ = ["series"]
+
+LAST = "axis cell\nkept cell_net[night, cell]: decimal(2)\n"
+LAST += "output out.net[cell]: decimal(2) = sum(cell_net, night)\n"
+KEEPING = ["--disclose", "cells", "--keep", "7d"]
+
+
+def run_night(series: Series, day: int, nodes: list[Node]) -> str:
+    """Runs the night that many days after the first."""
+    name = f"n-2030-01-{1 + day:02}"
+    series.clock.set(CUTOFF + day * DAY - 3000, nodes)
+    everyone(nodes, "watch", name, "--until", "open")
+    series.consortium.file(name, nodes)
+    series.clock.set(CUTOFF + day * DAY + 1, nodes)
+    everyone(nodes, "result", name, "--wait")
+    return name
+
+
+@pytest.mark.parametrize("order", ["old", "new"])
+def test_a_bank_that_was_down_joins_tonight_although_later_nights_have_other_terms(
+    series: Series, order: str
+) -> None:
+    *others, dogwood = series.nodes
+    series.follow(*series.consortium.clearing)
+    change = series.command("--follow", "alder", "--currency", "USD", FLOOR, 2000, "--until-agreed")
+    if order == "new":
+        dogwood.ok(*change)
+    dogwood.kill()
+    series.become_due(others)
+    series.until(is_open, others)
+    everyone(others, *change)
+    start([dogwood])
+    dogwood.ok("submit", TONIGHT, series.consortium.book("300.00"), "--timeout", 60)
+    night = tidewater.Client.from_folder(dogwood.folder).series("n")["night"]
+    assert (night["name"], night["accepted"]) == (TONIGHT, ["dogwood"])
+
+
+def test_a_bank_that_has_left_a_fixed_catalogue_joins_the_last_night_on_it(series: Series) -> None:
+    *others, dogwood = series.nodes
+    series.order(*series.consortium.clearing)
+    new = series.consortium.write("new.csv", CATALOGUE.replace("250", "251"))
+    dogwood.ok(
+        *(change := series.command("--catalogue", new, "--currency", "USD", "--until-agreed"))
+    )
+    dogwood.kill()
+    series.become_due(others)
+    series.until(is_open, others)
+    everyone(others, *change)
+    start([dogwood])
+    dogwood.ok("submit", TONIGHT, series.consortium.book("300.00"), "--timeout", 60)
+
+
+def warns_after_an_absence(series: Series, nights: int) -> bool:
+    """Whether a bank that missed these nights and a change of terms is warned of the first."""
+    *others, dogwood = series.nodes
+    series.follow(*series.consortium.clearing)
+    lower = series.consortium.write("lower.csv", CATALOGUE.replace("250", "1"))
+    assert series.publish("--catalogue", lower).returncode == 4
+    dogwood.kill()
+    for day in range(nights):
+        run_night(series, day, others)
+    assert "older-tables" in warnings(series.alder, TONIGHT)
+    series.order("--follow", "alder", "--currency", "USD", FLOOR, 2000, nodes=others)
+    # It could otherwise see the old list in passing, as it reads the log.
+    series.consortium.rotate(others[1], others)
+    start([dogwood])
+    return "older-tables" in warnings(dogwood, TONIGHT)
+
+
+def test_a_bank_that_was_down_is_warned_of_older_tables_after_new_terms(series: Series) -> None:
+    assert warns_after_an_absence(series, 1)
+
+
+@known_issue("300: the ledger keeps only the last night's publication across new terms")
+def test_so_is_a_bank_that_was_down_for_two_nights(series: Series) -> None:
+    expect(warns_after_an_absence(series, 2), "the first night has no warning")
+
+
+def test_a_holiday_that_has_passed_stays_one_under_a_list_that_lacks_it(series: Series) -> None:
+    write = series.consortium.write
+    series.follow(*series.consortium.clearing, "--allow", "limits,holidays")
+    tables = ["--catalogue", series.consortium.catalogue, "--holidays-file"]
+    for at, dates in (CUTOFF - 7000, "2030-01-01\n2030-01-02\n"), (CUTOFF + 3600, "2030-04-19\n"):
+        series.clock.set(at, series.nodes)
+        assert series.publish(*tables, write("holidays.txt", dates)).returncode in (0, 4)
+        series.review()
+        listed = dates.split()
+        client = tidewater.Client.from_folder(series.alder.folder)
+        series.until(lambda _: listed[-1] in client.series("n")["holidays"])  # noqa: B023
+    series.clock.set(CUTOFF + 7200, series.nodes)
+    after = scheduled(series.alder)
+    # The holiday that had yet to come is withdrawn.
+    assert (after["missing"], after["name"]) == (None, "n-2030-01-02")
+
+
+def test_a_query_reads_no_older_night_in_place_of_one_that_was_missed_under_another_cutoff(
+    series: Series,
+) -> None:
+    consortium = series.consortium
+    series.order(*consortium.clearing, *KEEPING)
+    run_night(series, 0, series.nodes)
+    series.clock.set(CUTOFF + DAY + 1800, series.nodes)
+    series.order(*consortium.clearing, *KEEPING, cutoff=CUTOFF - 1800)
+    query = [*program(consortium, LAST), "--read-last", 1, "--of", "n", "--yes"]
+    everyone(series.nodes, "approve", "q", *query)
+    assert {row["net"] for row in rows(series.alder, "q", "out")} == {None}
+
+
+def test_a_series_does_not_wait_for_a_night_that_nobody_has_filed_for(
+    consortium: Consortium, series: Series
+) -> None:
+    series.order(*consortium.clearing, *KEEPING)
+    series.become_due()
+    series.until(is_open)
+    run_night(series, 1, series.nodes)
+    series.until(lambda node: node.session(TONIGHT)["passed_over"])
+    query = [*program(consortium, LAST), "--read-last", 2, "--of", "n", "--yes"]
+    each(lambda node: node.ok("approve", "q", *query), series.nodes)
+    series.alder.ok("result", "q", "--wait", "--timeout", 90)
+    assert "missing-night" in warnings(series.alder, "q")
