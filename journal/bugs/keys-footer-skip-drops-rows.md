@@ -5,4 +5,4 @@
 - **Cause.** The walk that lists the keys knew no labels, and the walk that reads the amounts knew only those that were listed.
 - **Fix.** The second walk also knows what could be a key, and refuses the row for its amount.
 - **Tests.** `a_last_row_with_a_faulty_amount_is_no_footer`.
-- **Cost.** Below a list of plain names, a footer such as `Desk,FX` is refused.
+- **Cost.** Below a list of plain names, a footer such as `Run,R17` is refused.

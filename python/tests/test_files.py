@@ -400,3 +400,9 @@ def test_a_frames_key_that_its_type_respells_is_refused(node: Client, tmp_path: 
         with pytest.raises(InvalidError, match=cause):
             node.check("keys", book)
     assert node.check("keys", pandas.DataFrame({"party": [2030.0], "amount": [1]}))[0].rows == 1
+
+
+def test_a_layouts_true_names_reach_the_node(node: Client, tmp_path: Path) -> None:
+    layout = tmp_path / "layout.txt"
+    layout.write_text("gross = 1..99\nignore = #3\n#+ ignore = Rate {date}\n")
+    assert node.check("files", b"Rate 2030-01-31,cell,amount\nx,a,5\n", layout=layout)[0].net == 5

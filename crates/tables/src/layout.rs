@@ -7,6 +7,7 @@ mod dates;
 mod draft;
 pub(crate) mod names;
 mod shape;
+mod true_names;
 
 pub use draft::{Draft, draft_layout, plan_of_sample};
 pub use shape::Seen;
@@ -23,6 +24,7 @@ use ethnum::I256;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
 use tidewater_program::{Declarations, InputDeclaration, Plan, is_currency_code};
+use true_names::TrueNames;
 
 /// The longest layout.
 pub const MAX_LAYOUT_BYTES: usize = 64 << 10;
@@ -44,6 +46,7 @@ pub struct Layout {
     pub final_newline: bool,
     reading: Reading,
     pub(crate) shape: Shape,
+    true_names: TrueNames,
 }
 
 /// How a book's control totals come.
@@ -61,8 +64,8 @@ pub enum Controls {
 
 impl Default for Layout {
     fn default() -> Self {
-        let (currency, gross, totals, reading, shape) = Default::default();
-        Self { currency, gross, totals, final_newline: true, reading, shape }
+        let (currency, gross, totals, reading, shape, true_names) = Default::default();
+        Self { currency, gross, totals, final_newline: true, reading, shape, true_names }
     }
 }
 
@@ -85,6 +88,7 @@ impl Layout {
         let mut given = Vec::new();
         let text = plain_lines(text.trim_start_matches('\u{feff}'));
         for (number, line) in (1..).zip(text.lines().map(str::trim)) {
+            line.strip_prefix(true_names::MARK).inspect(|rest| layout.true_names.set(rest));
             if line.is_empty() || line.starts_with('#') {
                 continue;
             }
@@ -144,6 +148,7 @@ impl Layout {
 
     /// Gives a file these options, below its own. Every value of a column of sides must be listed.
     pub(crate) fn apply(&mut self, own: &mut Reading) {
+        self.true_names.apply(&mut self.shape, &mut self.reading);
         self.shape.yield_to(own, &self.reading);
         own.inherit(&self.reading);
         if let Some(name) = self.reading.negate.keys().next().filter(|_| own.keep_sign.is_empty()) {
@@ -273,6 +278,6 @@ impl fmt::Display for Layout {
             let quote = if is_bare { "" } else { "'" };
             writeln!(f, "{option} = {quote}{value}{quote}")?;
         }
-        self.shape.fmt(f)
+        write!(f, "{}{}", self.shape, self.true_names)
     }
 }

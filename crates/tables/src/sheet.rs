@@ -23,7 +23,7 @@ use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 /// How far down the header may be.
@@ -268,6 +268,7 @@ impl Text<'_> {
             separator,
             header: line,
             fields,
+            lasting: OnceLock::new(),
             places,
             subtracts,
             secret: columns.iter().position(|column| self.secret.as_deref() == Some(column)),
@@ -444,6 +445,7 @@ pub(crate) struct Sheet<'a> {
     pub header: Range<usize>,
     /// The header's fields.
     pub fields: Vec<String>,
+    lasting: OnceLock<Vec<String>>,
     /// Where the parts of each wanted column are.
     pub places: Vec<Vec<usize>>,
     /// Whether the last of those is its first part less its second.
@@ -487,10 +489,21 @@ impl Sheet<'_> {
         self.ignores_by_name(place) || ignores(self.reading(), &self.name_at(place))
     }
 
-    /// Whether an option ignores a column by its name, or by what lasts of that.
+    /// A column's name without any [date or total](names).
+    pub fn lasting_name(&self, place: usize) -> &str {
+        &self.lasting.get_or_init(|| self.fields.iter().map(|it| names::of_column(it)).collect())
+            [place]
+    }
+
+    /// Whether an option ignores a column by its name, or by what lasts of that. `{date}` stands for one column
+    /// each time that it is given, so that a new one does not pass.
     pub fn ignores_by_name(&self, place: usize) -> bool {
-        let name = &self.fields[place];
-        ignores(self.reading(), name) || ignores(self.reading(), &names::of_column(name))
+        let is_named = |at: usize| ignores(self.reading(), &self.fields[at]);
+        let lasting = self.lasting_name(place);
+        let given = self.reading().ignore.iter().filter(|name| *name == lasting).count();
+        let alike = (0..self.fields.len()).filter(|at| self.lasting_name(*at) == lasting);
+        let open = alike.filter(|at| self.used_places().all(|used| used != *at));
+        is_named(place) || (given > 0 && open.count() <= given)
     }
 
     /// The place and name of each column that is no key and no amount.
@@ -516,6 +529,7 @@ impl Sheet<'_> {
             separator: if text.is_typed { b',' } else { self.separator },
             header: 0..0,
             fields: self.fields.clone(),
+            lasting: OnceLock::new(),
             places: self.places.clone(),
             filters: Vec::new(),
             subtracts: self.subtracts,

@@ -154,17 +154,18 @@ pub(crate) fn is_surely_utf8(bytes: &[u8], is_single_byte: bool) -> bool {
     let Some(text) = str::from_utf8(bytes).ok().filter(|text| !text.is_ascii()) else {
         return false;
     };
-    // These are what `É’` and `ß“` are as UTF-8.
-    let is_telling =
-        |c: char| !matches!(c, ..'\u{80}' | '\u{240}'..'\u{2c0}' | '\u{700}'..'\u{800}');
+    // `É’` and `Ö–` are valid too, but as a lone letter of a rare script.
+    let is_usual = |c: char| matches!(c, '\u{a0}'..'\u{180}' | '\u{218}'..'\u{21c}' | '\u{300}'..'\u{310}' | '\u{800}'..);
+    let mut pairs = text.chars().zip(text.chars().skip(1));
     if is_single_byte {
-        return text.contains(is_telling);
+        return text.contains(is_usual)
+            || pairs.any(|(one, other)| !one.is_ascii() && !other.is_ascii());
     }
     // One Chinese character in ten is valid UTF-8, but seldom as a letter within a Latin word.
     let is_in_word = |(one, other): (char, char)| {
         one.is_ascii() != other.is_ascii() && one.is_alphabetic() && other.is_alphabetic()
     };
-    text.len() - text.chars().count() >= 4 || text.chars().zip(text.chars().skip(1)).any(is_in_word)
+    text.len() - text.chars().count() >= 4 || pairs.any(is_in_word)
 }
 
 /// The line that holds the first text at or after a byte offset. Only errors pay for counting.

@@ -5,6 +5,7 @@ from __future__ import annotations
 import base64
 import operator
 import os
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import date as Day
@@ -25,6 +26,8 @@ Data: TypeAlias = (
 # The node's own limit. Checking it here spares reading and sending a file that it would refuse.
 MAX_FILE_BYTES = 256 << 20
 _FIGURES = ("layout", "expect_rows", "expect_net", "expect_gross")
+# A layout's line that starts with `#+` has true names.
+_COMMENT = re.compile(r"\s*#(?!\+)")
 # The bytes that every encoding reads alike.
 _PLAIN = b"\t\n\r" + bytes(range(ord(" "), ord("~") + 1))
 
@@ -125,7 +128,7 @@ def layout_text(path: str | os.PathLike[str]) -> str:
         lines = Path(path).read_text("utf-8-sig").removesuffix("\n").split("\n")
     except UnicodeDecodeError:
         raise InvalidError(f"{os.fspath(path)}: is not UTF-8 text") from None
-    return "".join("\n" if line.lstrip().startswith("#") else f"{line}\n" for line in lines)
+    return "".join("\n" if _COMMENT.match(line) else f"{line}\n" for line in lines)
 
 
 def load(data: Data, reading: Reading, *, rejects: bool = False) -> File:

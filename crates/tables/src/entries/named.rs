@@ -16,6 +16,10 @@ use crate::{
 const NAME_BITS: f32 = 1.0;
 /// By how much it falls for the first and the last row, which seldom total all others by chance.
 const END_BITS: f32 = 2.0;
+/// One invoice may replace a few others. From this length on, a code does not excuse the total of a whole list.
+const CODED_LIST: usize = 5;
+/// By how much the bar rises for that.
+const CODE_BITS: f32 = 2.0;
 /// From this length on, a list is unlikely to have a row as large as all others together.
 const LONG_LIST: usize = 8;
 
@@ -58,6 +62,14 @@ impl Named {
     }
 
     pub fn check(&self, sheet: &Sheet, column: usize, ids: &mut Ids) -> Result<(), Error> {
+        let refuse = |at: usize| Err(refusal(sheet, sheet.places[column][0], self.offsets[at]));
+        // A grand total may have the count of its rows where they have their numbers.
+        let len = self.amounts.len();
+        let ends = [0, len.saturating_sub(1)].into_iter().filter(|_| len >= CODED_LIST);
+        let end = beyond_chance(ends.filter_map(|at| self.grand_total(at)).collect(), 2, CODE_BITS);
+        if let Some(at) = end.filter(|at| may_be_total(ids.of(self.offsets[*at]))) {
+            return refuse(at);
+        }
         if self.wordings.iter().all(|own| *own == Wording::Code) {
             return Ok(());
         }
@@ -69,7 +81,7 @@ impl Named {
         let first = self
             .first_total(&bits, |_| true)
             .and_then(|_| self.first_total(&bits, |at| may_be_total(ids.of(self.offsets[at]))));
-        first.map_or(Ok(()), |at| Err(refusal(sheet, sheet.places[column][0], self.offsets[at])))
+        first.map_or(Ok(()), refuse)
     }
 
     /// The evidence that the first or the last row has the net or the gross of all others.

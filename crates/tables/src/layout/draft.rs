@@ -2,12 +2,12 @@
 //! what a column holds, and its guesses are comments and questions for a person.
 
 use super::{
-    Controls, Layout, Shape,
+    Controls, Layout, Shape, TrueNames,
     dates::{fitting_orders, follow_the_night},
     names,
 };
 use crate::{
-    Book, DecimalMark, Error, MAX_ENTRIES, Occasion, Reading, Source,
+    Book, DecimalMark, Error, MAX_ENTRIES, Occasion, Source,
     book::{decode_book, find_inputs},
     currency::{Question, question},
     days::Moment,
@@ -87,7 +87,10 @@ pub fn draft_layout(
         let numbers = Numbers::new(sheet, sheet.places.len() - 1, "", 0);
         has_commas &= numbers.mark() == DecimalMark::Comma;
     }
-    ignore_by_name(&sheets, &mut options);
+    layout.true_names = TrueNames::of(&sheets, &mut options);
+    doubts.extend(BTreeSet::from_iter(
+        sheets.iter().filter_map(|it| sheet_doubt(it.text.sheet.as_ref()?)),
+    ));
     let stated = options.decimal;
     // Another night's amounts may all be like `1.500`, and not show it.
     options.decimal = options.decimal.or(has_commas.then_some(DecimalMark::Comma));
@@ -144,21 +147,19 @@ pub fn draft_layout(
     Ok(Draft { sample, text: format!("{layout}{comments}"), doubts, question })
 }
 
-/// Puts names in the place of positions such as `#3`, where another column may stand on another night.
-fn ignore_by_name(sheets: &[&Sheet], options: &mut Reading) {
-    let named = |given: &String| {
-        let own = sheets.iter().flat_map(|sheet| {
-            // Beside a filter, `ignore` with the column's name would leave rows out.
-            let is_filtered = |place| sheet.filters.iter().any(|filter| filter.place == place);
-            let places = (0..sheet.fields.len()).filter(move |place| !is_filtered(*place));
-            let places = places.filter(|place| sheet.name_at(*place) == **given);
-            places.map(|place| names::of_column(&sheet.fields[place]))
-        });
-        let own = Vec::from_iter(own);
-        if own.is_empty() { vec![given.clone()] } else { own }
-    };
-    options.ignore =
-        IndexSet::<_>::from_iter(options.ignore.iter().flat_map(named)).into_iter().collect();
+/// What a person should know of how a sheet's name is pinned, since only they know what changes.
+fn sheet_doubt(name: &str) -> Option<String> {
+    let lasting = names::of_sheet(name);
+    if lasting.contains(names::DATE) {
+        Some(format!(
+            "The sheet is {lasting:?}, for any date. If its name has no date, write that name in `in-sheet`."
+        ))
+    } else {
+        let is_numbered = name.trim_end_matches(['0', '1']).contains(char::is_numeric);
+        is_numbered.then(|| {
+            format!("The sheet must be {name:?}. If its number changes each night: in-sheet = *")
+        })
+    }
 }
 
 /// The clearing job over a sample's own cells, for a sender who has no catalogue at hand.
@@ -204,7 +205,7 @@ fn survey(sheet: &Sheet, columns: &mut BTreeMap<String, Column>) {
     let keys: Vec<_> = places.iter().map(|place| fold(&sheet.fields[*place])).collect();
     for (place, key) in places.iter().zip(&keys) {
         let column = columns.entry(key.clone()).or_default();
-        column.name = names::of_column(&sheet.fields[*place]);
+        column.name = sheet.lasting_name(*place).into();
         column.is_used = sheet.used_places().any(|used| used == *place);
         column.is_ignored = sheet.ignores(*place);
     }

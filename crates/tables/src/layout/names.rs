@@ -23,7 +23,8 @@ const YEARS: RangeInclusive<u32> = 2021..=2049;
 
 /// What lasts of a column's name.
 pub(crate) fn of_column(name: &str) -> String {
-    if !may_be_amount(name) {
+    // A bare number is more often a template's code than a total or a year.
+    if !may_be_amount(name) || (name.len() < 8 && name.bytes().all(|byte| byte.is_ascii_digit())) {
         return name.into();
     }
     let name = without_dates(name);
@@ -38,7 +39,7 @@ pub(crate) fn of_column(name: &str) -> String {
     let is_code = before.ends_with(|c: char| c.is_alphabetic() || c == '_')
         || (number.starts_with('0') && is_whole && digits > 1);
     let is_amount = match is_whole {
-        true => has_unit || (beside.is_empty() && digits > 3),
+        true => has_unit || beside.is_empty(),
         false => has_unit || beside.is_empty() || digits > 4,
     };
     if !is_number(number) || !is_amount || (is_code && is_whole) {
@@ -62,7 +63,8 @@ fn without_dates(name: &str) -> String {
         all[at..].iter().take(MAX_WORDS).map(move |last| first.start..last.end)
     });
     // In `Entity 2 31.01.2030`, `2 31.01` is a date too.
-    let dates = spans.filter(|span| is_date(&name[..span.start], &name[span.clone()]));
+    let dates =
+        spans.filter(|span| is_date(&name[..span.start], &name[span.clone()], &name[span.end..]));
     let Some(date) = dates.max_by_key(Range::len) else { return name.into() };
     let [before, after] = [&name[..date.start], &name[date.end..]].map(without_dates);
     // A quarter and its year are one date.
@@ -90,7 +92,7 @@ fn pieces(name: &str) -> Vec<Range<usize>> {
 }
 
 /// Whether some words of a name are a date or a part of one.
-fn is_date(before: &str, text: &str) -> bool {
+fn is_date(before: &str, text: &str, after: &str) -> bool {
     let text = text.replace(['_', '\u{5e74}', '\u{6708}'], "-");
     let is_day = |text: &str| {
         Moment::of(text, None).is_some_and(|it| !it.time.contains(char::is_alphabetic))
@@ -107,9 +109,18 @@ fn is_date(before: &str, text: &str) -> bool {
     match own[..] {
         [month] if is_word(month) => is_day(&format!("1 {month} 2030")),
         [digits] if digits.len() == 6 => {
-            let two = |at| digits.get(at..at + 2).unwrap_or_default();
-            is_day(&format!("{}-{}-{}", two(0), two(2), two(4)))
-                || (digits.get(..4).is_some_and(is_year) && is_day(&format!("{digits}01")))
+            let [one, two, three] = [0, 2, 4].map(|at| digits.get(at..at + 2).unwrap_or_default());
+            let has = |year: String, rest: [&str; 2]| {
+                is_year(&year) && is_day(&format!("{}/{}/{year}", rest[0], rest[1]))
+            };
+            has(format!("20{three}"), [one, two])
+                || has(format!("20{one}"), [two, three])
+                || has(format!("{one}{two}"), [three, "01"])
+        }
+        [digits] if digits.len() == 8 && digits.get(4..).is_some_and(is_year) => {
+            is_day(digits)
+                || (digits.is_ascii()
+                    && is_day(&format!("{}/{}/{}", &digits[..2], &digits[2..4], &digits[4..])))
         }
         ["Q" | "q", "1" | "2" | "3" | "4"] => true,
         [year] if is_year(year) => true,
@@ -122,10 +133,13 @@ fn is_date(before: &str, text: &str) -> bool {
                     !text.contains(' ') && is_day(&format!("{text}-01"))
                         || (is_word(one) || !text.contains(' ')) && is_day(&format!("1 {text}"))
                 }
-                false if is_short && one.len() + other.len() < 4 => false,
+                false if is_short && one.len() + other.len() < 4 && !after.starts_with('.') => {
+                    false
+                }
                 false => is_day(&format!("{text} 2030")),
             }
         }
+        [weekday, _, _] if is_word(weekday) && is_day(&format!("{text} 2030")) => true,
         // The month may be in any language.
         [day, month, year] if is_word(month) && is_year(year) && month.len() > 2 => {
             is_day(&format!("{day} Jan {year}"))
@@ -140,12 +154,11 @@ mod tests {
 
     #[test]
     fn codes_stay_and_dates_go() {
-        let lasting =
-            "Entity 2|Sheet1|C 28.00|C 09.01|S.02.01.02|Company 2000|Desk 1.2|0131|Marketing";
+        let lasting = "Entity 2|Sheet1|C 28.00|C 09.01|S.02.01.02|Company 2000|Desk 1.2|Entity 110210|0131|Marketing";
         lasting.split('|').for_each(|name| assert_eq!(of_sheet(name), name));
         let dates = "2030-01-31|31.01.2030|20300131|310130|203001|31 Jan|Jan 31|January|Sept 2030|\
             2030-01|01-2030|31.01|2030|Q1 2030|2030Q4|2030_01_31|20300131_170000|31. Januar 2030|\
-            3 janv. 2030|31JAN30|2030\u{5e74}1\u{6708}31";
+            3 janv. 2030|31JAN30|01312030|Tue 29 Jan|2030\u{5e74}1\u{6708}31";
         for date in dates.split('|') {
             assert_eq!(of_sheet(date), DATE, "{date}");
             assert_eq!(of_sheet(&format!("Unit 42 ({date})")), "Unit 42 ({date})", "{date}");
@@ -156,14 +169,22 @@ mod tests {
 
     #[test]
     fn a_headers_total_goes_and_its_codes_stay() {
-        for name in
-            ["C0030", "C2030", "0030", "120", "C 28.00", "Limit 2029", "r010c020", "USD_100"]
-        {
+        for name in [
+            "C0030",
+            "C2030",
+            "0030",
+            "1010",
+            "2030",
+            "C 28.00",
+            "Limit 2029",
+            "r010c020",
+            "USD_100",
+        ] {
             assert_eq!(of_column(name), name);
         }
         for (name, lasting) in [
             ("-1,234.50", "{number}"),
-            ("15000", "{number}"),
+            ("-15000", "{number}"),
             ("USD 900.25", "USD {number}"),
             ("Total: (900)", "Total: {number}"),
             ("Net 1 234,50", "Net {number}"),

@@ -13,14 +13,14 @@ use std::{collections::BTreeSet, fmt};
 /// How a layout spells that its sample had nothing of some kind.
 const NONE: &str = "none";
 /// Stands for any sheet. No sheet's name can have this sign.
-const ANY: &str = "*";
+pub(super) const ANY: &str = "*";
 
 /// What a layout pins. A part that is absent is not checked.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Shape {
-    /// The columns of each of the sample's tables, by their [lasting names](names).
+    /// The columns of each of the sample's tables.
     headers: BTreeSet<Vec<String>>,
-    /// The sheets that those were in, likewise.
+    /// The sheets that those were in.
     sheets: BTreeSet<String>,
     /// The decimal mark that its amounts showed.
     decimal: Option<DecimalMark>,
@@ -56,12 +56,13 @@ impl Shape {
 
     /// The part of a sample's shape that its headers show.
     pub fn of_headers(sheets: &[&Sheet]) -> Self {
-        let name = |sheet: &&Sheet| sheet.text.sheet.as_deref().map(names::of_sheet);
-        let mut names: BTreeSet<_> = sheets.iter().filter_map(name).collect();
-        names.extend(names.is_empty().then(|| ANY.into()));
+        let header =
+            |sheet: &&Sheet| pinned_places(sheet).map(|at| sheet.name_at(at).into()).collect();
+        let names = BTreeSet::from_iter(sheets.iter().filter_map(|sheet| sheet.text.sheet.clone()));
+        let are_lasting = names.iter().all(|name| names::of_sheet(name) == *name);
         Self {
-            headers: sheets.iter().map(|sheet| header(sheet)).collect(),
-            sheets: names,
+            headers: sheets.iter().map(header).collect(),
+            sheets: if are_lasting { names } else { BTreeSet::new() },
             code_digits: alike(sheets.iter().map(|sheet| code_digits(sheet))).flatten(),
             ..Self::default()
         }
@@ -102,6 +103,16 @@ impl Shape {
         })
     }
 
+    /// Takes another's headers and its sheets, where it has any.
+    pub(super) fn take_names(&mut self, other: &Self) {
+        if !other.headers.is_empty() {
+            self.headers.clone_from(&other.headers);
+        }
+        if !other.sheets.is_empty() {
+            self.sheets.clone_from(&other.sheets);
+        }
+    }
+
     /// Whether `layout new` has pinned anything.
     pub fn is_pinned(&self) -> bool {
         !self.headers.is_empty()
@@ -135,15 +146,15 @@ impl Shape {
 
     /// Refuses a table of another shape. Control totals that it has met vouch for its last lines.
     pub fn check(&self, sheet: &Sheet, seen: &Seen, is_vouched: bool) -> Result<(), Error> {
-        let positions = (0..sheet.fields.len()).map(|place| fold(&sheet.name_at(place)));
-        let all = header(sheet).into_iter().chain(sheet.fields.iter().cloned());
-        let own: BTreeSet<_> = all.map(|name| fold(&name)).chain(positions).collect();
+        let spellings =
+            |at| [sheet.lasting_name(at), &sheet.fields[at], &sheet.name_at(at)].map(fold);
+        let own: BTreeSet<_> = (0..sheet.fields.len()).flat_map(spellings).collect();
         let lacked = self
             .headers
             .iter()
             .map(|names| Vec::from_iter(names.iter().filter(|name| !own.contains(&fold(name)))));
         let is_new_sheet = |name: &&String| {
-            let is_it = |own: &String| own == ANY || names::of_sheet(own) == names::of_sheet(name);
+            let is_it = |own: &String| own == ANY || own == *name || *own == names::of_sheet(name);
             !self.sheets.is_empty() && !self.sheets.iter().any(is_it)
         };
         let is_new_mark = |mark: &&String| !self.marks.is_empty() && !self.marks.contains(*mark);
@@ -184,13 +195,14 @@ impl Shape {
                 && sheet.ignores(place)
                 && !sheet.ignores_by_name(place)
                 && sheet.used_places().all(|used| used != place)
-                && !names::of_column(&sheet.fields[place]).contains(NUMBER)
+                && !sheet.lasting_name(place).contains(NUMBER)
         });
         // A sample in a workbook left no `in-sheet` only if its sheet's name had a digit.
         let may_be_another = |name: &&String| {
             let name = names::of_sheet(name);
-            let is_first =
-                name.strip_suffix('1').is_some_and(|it| it.chars().all(char::is_alphabetic));
+            // Programs call their first sheet `Sheet1`, `Sheet0` or `Page1_1`.
+            let stem = name.strip_suffix("1_1").or(name.strip_suffix(['0', '1']));
+            let is_first = stem.is_some_and(|it| it.chars().all(char::is_alphabetic));
             let was_text = self.decimal.or(sheet.reading().decimal).is_some();
             !is_first && (name.contains(char::is_numeric) || !(was_text || name.contains(DATE)))
         };
@@ -209,11 +221,18 @@ impl Shape {
     }
 }
 
-/// The lasting names of a table's columns. pandas saves a frame's index only if rows were left out of it.
-fn header(sheet: &Sheet) -> Vec<String> {
-    let named =
-        sheet.fields.iter().filter(|it| !it.is_empty() && !it.starts_with("__index_level_"));
-    named.map(|name| names::of_column(name)).collect()
+/// The columns that a layout pins. pandas saves a frame's index only if rows were left out of it.
+pub(super) fn pinned_places(sheet: &Sheet) -> impl Iterator<Item = usize> {
+    let is_pinned = |name: &String| !name.is_empty() && !name.starts_with("__index_level_");
+    sheet.fields.iter().enumerate().filter(move |(_, name)| is_pinned(name)).map(|(at, _)| at)
+}
+
+pub(super) fn spell_header<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    let spell = |name: &str| match name.contains([',', '"']) {
+        true => format!("\"{}\"", name.replace('"', "\"\"")),
+        false => name.into(),
+    };
+    Vec::from_iter(names.map(spell)).join(",")
 }
 
 /// The width of the fields after the amount, if they are codes that a comma could join to it.
@@ -235,11 +254,7 @@ fn alike<T: PartialEq>(mut values: impl Iterator<Item = T>) -> Option<T> {
 impl fmt::Display for Shape {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for names in &self.headers {
-            let spell = |name: &String| match name.contains([',', '"']) {
-                true => format!("\"{}\"", name.replace('"', "\"\"")),
-                false => name.clone(),
-            };
-            writeln!(f, "header = {}", Vec::from_iter(names.iter().map(spell)).join(","))?;
+            writeln!(f, "header = {}", spell_header(names.iter().map(String::as_str)))?;
         }
         self.sheets.iter().try_for_each(|name| writeln!(f, "in-sheet = {name}"))?;
         self.decimal.iter().try_for_each(|mark| writeln!(f, "decimal-mark = {mark}"))?;

@@ -8,7 +8,7 @@ use crate::{
     filter::{Match, UNORDERED},
     secret::DIVIDER,
     source::line_ends,
-    words::{is_faulty_amount, is_total, is_year},
+    words::{is_faulty_amount, is_missing, is_respelled, is_total, is_year},
 };
 
 /// The most notices below a table.
@@ -238,14 +238,12 @@ impl Rows<'_> {
     }
 }
 
-/// Whether a field may be an amount or a flag, however faulty. A date is none, nor is a person's name.
+/// Whether a field may be an amount or a flag, however faulty. A date is none, nor is a word.
 fn may_be_amount(field: &str) -> bool {
-    let is_name = field.len() > "False".len()
-        && field.starts_with(char::is_uppercase)
-        && field.contains(char::is_lowercase)
-        && !field.contains(char::is_numeric);
     let is_date = Moment::of(field, None).is_some_and(|it| !it.may_be_code) || has_clock(field);
-    !field.is_empty() && !is_name && !is_date
+    let has_digits = field.contains(char::is_numeric) && !field.starts_with(char::is_lowercase);
+    let is_flag = ["0", "1"].iter().any(|flag| is_respelled(field, flag));
+    (has_digits && !is_date) || is_flag || (is_missing(field) && !field.is_empty())
 }
 
 /// Whether text is divided as a row is. In a sentence a space follows each such sign, and none sets

@@ -85,7 +85,7 @@ fn is_garbled(text: &str) -> bool {
         !has_others && is_surely_utf8(&bytes, true)
     };
     text.split("_x").skip(1).any(is_escape)
-        || text.match_indices('?').any(is_lost)
+        || (text.match_indices('?').any(is_lost) && !text.contains('='))
         || (!text.is_ascii() && (text.contains(char::REPLACEMENT_CHARACTER) || was_utf8()))
 }
 

@@ -38,6 +38,8 @@ fn a_columns_date_or_total_may_change_and_an_index_may_go() {
         assert!(!layout.contains("410.75"), "{layout}");
         assert_eq!(night(&layout, book(later), ""), Ok("500.25".into()), "{later}");
         fails(night(&layout, book(other), ""), "no role");
+        let both = format!("cell,amount,{sample},{later}\nacme/fx,500.25,x,Short\n");
+        fails(night(&layout, both, ""), "no role");
     }
     let layout = draft(&book("__index_level_0__"), "ignore #3").text;
     assert!(night(&layout, "cell,amount\nacme/fx,500.25\n", "").is_ok());
@@ -48,6 +50,7 @@ fn a_sheet_is_pinned_by_all_of_its_name_but_a_date() {
     for (sample, later, other) in [
         ("Entity 2", "Entity 2", "Entity 3"),
         ("C 09.01", "C 09.01", "C 09.02"),
+        ("Entity 110210", "Entity 110210", "Entity 110220"),
         ("January", "February", "Summary"),
         ("Entity 2 2030-01-30", "Entity 2 2030-01-31", "Entity 3 2030-01-31"),
         ("London 30 Jan", "London 31 Jan", "Paris 31 Jan"),
@@ -58,6 +61,24 @@ fn a_sheet_is_pinned_by_all_of_its_name_but_a_date() {
     }
     let of_text = draft("cell,amount\nacme/fx,500\n", "").text;
     assert!(night(&of_text, in_sheet("Entity 2"), "").is_ok());
+}
+
+#[test]
+fn a_new_layouts_plain_lines_are_those_that_version_0_6_0_reads() {
+    let plain = |text: String| {
+        let pinned = ["header", "ignore", "in-sheet"];
+        Vec::from_iter(text.lines().filter(|line| pinned.iter().any(|it| line.starts_with(it))))
+            .join("; ")
+    };
+    let coded =
+        draft("cell,amount,C0030,Rate 2030-01-31\nacme/fx,500,x,y\n", "ignore #3, ignore #4").text;
+    let saved = tidewater_tables::Layout::parse("l", &coded).unwrap().to_string();
+    assert!(saved.contains("#+ ignore = Rate {date}\n"), "{saved}");
+    assert_eq!(plain(saved), "ignore = #4; ignore = C0030; header = cell,amount,#3,#4");
+    assert_eq!(
+        plain(draft_of(file("sample", in_sheet("Book 31 Jan"), "")).text),
+        "header = cell,amount"
+    );
 }
 
 /// The layouts are as version 0.6.0 saved them.
@@ -74,7 +95,11 @@ fn a_layout_that_lacks_a_name_takes_nothing_on_trust() {
         fails(night(&layout, in_sheet(other), ""), "does not have the name of the sheet");
         assert!(night(&layout, in_sheet(other), &format!("sheet {other}")).is_ok());
     }
-    assert!(["31 Jan", "Sheet1"].iter().all(|name| night(&layout, in_sheet(name), "").is_ok()));
+    assert!(
+        ["31 Jan", "Sheet1", "Sheet0"]
+            .iter()
+            .all(|name| night(&layout, in_sheet(name), "").is_ok())
+    );
     assert!(night(&format!("{layout}decimal-mark = point"), in_sheet("Book"), "").is_ok());
-    assert!(night(&format!("{layout}in-sheet = January"), in_sheet("February"), "").is_ok());
+    fails(night(&format!("{layout}in-sheet = Jan"), in_sheet("April"), ""), "another name");
 }

@@ -111,8 +111,7 @@ fn a_last_row_with_a_faulty_amount_is_no_footer() {
             let book = format!("{table}{last}{rest}\nTotal,1023.75\n");
             fails(read(kind, book, "footer skip"), "line 4");
         }
-        let footer =
-            "Total,123.75\nPrinted,2030-01-31\nChecked by,J. Smith\nEnd of report\nPage 1 of 1\n";
+        let footer = "Total,123.75\nPrinted,2030-01-31\nChecked by,jdoe\nCurrency,USD\nEnd of report\nPage 1 of 1\n";
         assert!(read(kind, format!("{table}{footer}"), "footer skip").is_ok(), "{one}");
     }
     let printed = format!("party,amount\n{},1\n\nFR14 2004 1010 0505 0001 3M02 606\n", IBANS[0]);
@@ -127,8 +126,15 @@ fn a_row_of_totals_is_no_key_in_any_language() {
     {
         let rows = keys.split(' ').zip(amounts).map(|(key, amount)| format!("{key},{amount}\n"));
         let rows = String::from_iter(rows);
-        for label in ["Gesamtergebnis", "TOTAL USD", "Totaal", "Ergebnis 2030", "\u{5408}\u{8a08}"]
-        {
+        for label in [
+            "Gesamtergebnis",
+            "TOTAL USD",
+            "Totaal",
+            "Ergebnis 2030",
+            "Ergebnis|5",
+            "\u{5408}\u{8a08}5",
+            "\u{5408}\u{8a08}",
+        ] {
             let total = format!("{label},22012.87\n");
             for book in
                 [format!("party,amount\n{rows}{total}"), format!("party,amount\n{total}{rows}")]
@@ -244,8 +250,16 @@ fn a_key_that_an_export_has_garbled_is_refused() {
     for key in ["M\u{fffd}ller", "M\u{c3}\u{bc}ller", "M?ller", "4711_x000D_"] {
         fails(figures(listed(&[key]), ""), "lost or garbled");
     }
-    for key in ["M\u{fc}ller", "JOS\u{c9}\u{2019}S", "Which? Ltd", "S\u{c3}O PAULO", "box_x2000_a"]
-    {
+    for key in [
+        "M\u{fc}ller",
+        "JOS\u{c9}\u{2019}S",
+        "Which? Ltd",
+        "\u{d3}\u{2019}Briain",
+        "MALM\u{d6}\u{2013}LUND",
+        "shop/pay?id=17",
+        "S\u{c3}O PAULO",
+        "box_x2000_a",
+    ] {
         assert!(figures(listed(&[key]), "").is_ok(), "{key}");
     }
 }
