@@ -7,7 +7,7 @@ use crate::{
     api::{Code, Problem},
     hub::NodeView,
     layouts::is_approved_by_hand,
-    standing::Standing,
+    standing::{Consent, Standing},
 };
 use std::sync::Arc;
 use tidewater_base::Digest;
@@ -18,6 +18,17 @@ use tidewater_protocol::{
 };
 
 impl Standing {
+    /// Whether it has consent under the standing terms with this digest.
+    pub fn consents_under(&self, terms: Digest) -> bool {
+        let Consent { own, previous } = self.consent();
+        own && self.named.terms.digest == terms || previous && self.previous == Some(terms)
+    }
+
+    /// Whether it has consent for a night with this job. Any other program than its own is that of its earlier terms.
+    fn consents_to(&self, job: &Job) -> bool {
+        if job.source == self.job.source { self.consent().own } else { self.consent().previous }
+    }
+
     /// What to say of a night that needs consent which the order lacks.
     pub fn lack_of_consent(&self) -> String {
         format!(

@@ -1,6 +1,6 @@
 //! From a client's request to a standing order.
 
-use super::{floor, inherited, keeping, resolved::Asked, sources::kept_terms};
+use super::{floor, inherited, keeping, sources::kept_terms};
 use crate::{
     api::{Code, Problem, Program, ScheduleRequest, TextFile, Timetable},
     hub::{Hub, NodeView, unix_ms},
@@ -20,6 +20,16 @@ use tidewater_protocol::{
     series::{Publication, Signer, split},
 };
 use tidewater_tables::{Source, plain_lines, program_with_readers};
+
+/// A request whose job is settled.
+pub(crate) struct Asked {
+    pub order: Standing,
+    pub source: JobSource,
+    /// Whether it allows outputs that are not aggregated.
+    pub has_consent: bool,
+    /// What it keeps in force without naming it.
+    pub warning: Option<String>,
+}
 
 /// Where a new order's job comes from.
 pub(crate) enum JobSource {

@@ -2,7 +2,7 @@
 //!
 //! That one value is previewed, checked, confirmed and stored. Its digests bind the answer to what was shown.
 
-use super::request::{JobSource, counts_its_tables};
+use super::request::{Asked, counts_its_tables};
 use crate::{
     api::{Code, Problem},
     hub::NodeView,
@@ -13,16 +13,6 @@ use std::sync::Arc;
 use tidewater_base::{Digest, Revision};
 use tidewater_program::library::level;
 use tidewater_protocol::decisions::Command;
-
-/// A request whose job is settled.
-pub(crate) struct Asked {
-    pub order: Standing,
-    pub source: JobSource,
-    /// Whether it allows outputs that are not aggregated.
-    pub has_consent: bool,
-    /// What it keeps in force without naming it.
-    pub warning: Option<String>,
-}
 
 impl Asked {
     /// The order with all that it takes from the present one: currency, layout, earlier terms and consent.

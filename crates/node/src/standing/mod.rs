@@ -117,6 +117,11 @@ impl Standing {
         Self { salt: self.consent().marking(entropy), ..self }.hashed()
     }
 
+    /// The bank's consent to outputs that are not aggregated.
+    pub fn consent(&self) -> Consent {
+        Consent::marked_in(self.salt)
+    }
+
     /// A decoded document, with its digest.
     pub fn hashed(self) -> Self {
         let digest =
@@ -304,6 +309,7 @@ impl Standing {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tidewater_base::{codec, fresh_entropy};
 
     fn order(cutoff: &str) -> Result<Standing, String> {
         let cutoff = cutoff.into();
@@ -341,6 +347,20 @@ mod tests {
                 assert!(restored.digest == sound.digest && restored.last_night.is_none());
             }
             assert_eq!(sound.vouched_by(decided).last_night.is_some(), gives_tables);
+        }
+    }
+
+    #[test]
+    fn consent_outlasts_storage_and_amendments_and_a_random_salt_has_none() {
+        let order = order("18:00 UTC").unwrap();
+        assert_eq!(order.consent(), Consent::default());
+        assert_eq!(Standing { salt: [7; 32], ..order.clone() }.consent(), Consent::default());
+        for (own, previous) in [(false, false), (true, false), (false, true), (true, true)] {
+            let consent = Consent { own, previous };
+            let set = Standing { salt: consent.marking([0; 32]), ..order.clone() };
+            let stored = codec::encode(&set.salted(fresh_entropy()));
+            let read = codec::decode::<Standing>(&stored).unwrap();
+            assert_eq!(read.with_holidays(&[], &["2030-01-01".into()]).unwrap().consent(), consent);
         }
     }
 
