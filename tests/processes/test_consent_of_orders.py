@@ -10,8 +10,9 @@ from typing import Any
 
 import pytest
 from codes import INVALID, REFUSED
-from consortium import LAYOUT, Consortium, Node, each, order, utc
-from steps import HOUR, call, everyone, secret_of
+from consortium import LAYOUT, Consortium, Node, each, order, start, utc
+from releases import FIRST_BUILD
+from steps import HOUR, call, everyone, open_by_order, secret_of
 from test_control import ask, impose, token
 from test_recovery import recover, wipe
 from test_series_terms import CUTOFF, FLOOR, TONIGHT, Series, is_open, series, state
@@ -78,6 +79,42 @@ def test_each_night_is_judged_on_what_it_reads_and_consent_outlasts_the_disk(
 
     series.order(*reading, OPTION, nodes=[alder])
     series.until(is_open)
+
+
+def test_an_order_of_the_first_build_runs_on_only_if_it_needs_no_consent(
+    consortium: Consortium,
+) -> None:
+    def restart(binary: str) -> None:
+        alder.kill()
+        alder.binary = binary
+        start([alder])
+
+    consortium.binary = FIRST_BUILD
+    alder, *_ = nodes = consortium.found()
+    source = AMOUNTS + "output o[cell]: decimal(2) = sum(select(index(bank) == 0, amount, 0), bank)"
+    cutoff, layout = (
+        time.time() + HOUR,
+        consortium.write("own.txt", "gross = 10..999\ntotals = none\n"),
+    )
+    picking = [*order("own", cutoff, 120, layout), *program(consortium, source, "cell\na\n")]
+    everyone(nodes, *picking)
+    everyone(nodes, "watch", night := utc("own-%F", cutoff), "--until", "open")
+    clearing = open_by_order(consortium, nodes)
+
+    restart("tidewater")
+    assert OPTION in alder.ok("status") and OPTION in alder.ok("schedule", "show", "own")
+    book = consortium.write("book.csv", "cell,amount\na,300.00\n")
+    refused = alder.answer("submit", night, book)
+    assert refused.returncode != 0 and OPTION in refused.stderr, refused
+    assert alder.json("schedule", "show", "night")["error"] is None
+    consortium.file(clearing, [alder])
+
+    assert alder.answer(*picking, OPTION).returncode == REFUSED
+    alder.ok(*picking, OPTION, "--revision", 2)
+    restart(FIRST_BUILD)
+    alder.ok("schedule", "holidays", "own", "--add", "2099-01-01")
+    restart("tidewater")
+    alder.ok("submit", night, book)
 
 
 def test_a_banks_own_order_does_not_decide_which_text_a_catalogue_gets(
