@@ -3,12 +3,14 @@
 import os
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from clock import before_noon
 from codes import OUTDATED, REFUSED
 from consortium import PATIENCE, Consortium, Node, each, order, soon, utc
+from expected import expect, racy_issue
 from releases import OWN, Package
 from steps import HOUR, everyone, restore
 from test_filer_night import out
@@ -136,15 +138,29 @@ def test_pythons_job_without_a_book_leaves_no_other_nights_files(consortium: Con
     assert not list(out(fund).glob("[a-z]*"))
 
 
-def test_a_member_that_is_cut_off_calls_no_publication_in_force(
+def publish_and_cut_off(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch
-) -> None:
+) -> Callable[[], int]:
+    """Gives what repeats the publication, through a member that cannot know whether it stands."""
     market = open_market(consortium, monkeypatch)
     tables = ["--catalogue", consortium.catalogue, "--register", consortium.root / "register.csv"]
     publish = ["publish", "night", "--revision", 1, *tables, *market.via]
     market.sec.ok(*publish)
     each(Node.kill, market.nodes[1:])
-    assert soon(lambda: market.sec.run(*publish, "--timeout", 5).returncode != 0, 60)
+    return lambda: market.sec.run(*publish, "--timeout", 5).returncode
+
+
+def test_a_member_that_is_cut_off_calls_no_publication_in_force(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert soon(publish_and_cut_off(consortium, monkeypatch), 60)
+
+
+@racy_issue("240: a member trusts its ledger until it sees that its links are down")
+def test_a_member_that_has_just_been_cut_off_calls_no_publication_in_force(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    expect(publish_and_cut_off(consortium, monkeypatch)() != 0, "`publish` exits 0")
 
 
 def test_a_filers_sample_makes_a_layout_for_its_own_input(consortium: Consortium) -> None:

@@ -6,6 +6,7 @@ import time
 import pytest
 from codes import INVALID, TIMEOUT, UNAVAILABLE
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
+from releases import FIRST_BUILD
 from steps import HOUR, call, secret_of, warnings
 from test_layouts import USUAL, ReplacedLayout
 from test_night import Job, both
@@ -178,3 +179,34 @@ def test_a_receipt_waits_for_its_books_record_behind_a_backlog(consortium: Conso
     consortium.finish("monday", nodes)
     recover(alder)
     assert "set-aside" in warnings(alder, "monday")
+
+
+def test_a_correction_that_no_quorum_has_heard_of_holds_no_receipt_back(
+    consortium: Consortium,
+) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    consortium.file("monday", [alder])
+    each(Node.kill, others)
+    alder.ok("correct", "monday", consortium.book("400.00"), "--no-wait")
+    assert "Revision 1 of the book for monday is accepted" in alder.run("receipt", "monday").stdout
+
+
+def test_the_first_build_reads_and_replaces_an_order_with_its_note(consortium: Consortium) -> None:
+    series = ReplacedLayout(consortium)
+    alder, check = series.alder, ["check", series.book, "--session", series.night]
+
+    def restart_as(binary: str) -> None:
+        alder.kill()
+        alder.binary = binary
+        start([alder])
+        assert soon(lambda: alder.session(series.night), PATIENCE)
+
+    restart_as("tidewater")
+    alder.ok(*series.tomorrow, "--revision", 2)
+    restart_as(FIRST_BUILD)
+    assert "net 300.00" in alder.ok(*check)
+    alder.ok(*series.tomorrow, "--revision", 3)
+    assert "net 300.00" in alder.ok(*check)
+    restart_as("tidewater")
+    assert "net 300.00" in alder.ok(*check) and is_in_doubt(series)

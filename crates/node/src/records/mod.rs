@@ -303,15 +303,29 @@ pub(crate) async fn awaits_quorum(hub: &Arc<Hub>, name: &str) -> bool {
     !service.has_left && is_on_its_way.await.unwrap_or(true)
 }
 
-/// The same for a night that is running, whose receipt must wait for its book's record. A node that hears no quorum
-/// after its start cannot tell, and keeps no receipt back.
-pub(crate) async fn holds_receipt_back(hub: &Arc<Hub>, name: &str) -> bool {
+/// Whether a running night's receipt must wait, since its book's record is still on its way to a quorum after a short
+/// while. A node that has heard no quorum since its start cannot tell, and keeps no receipt back.
+pub(crate) async fn holds_receipt_back(
+    hub: &Arc<Hub>,
+    name: &str,
+    book: Option<String>,
+) -> Result<bool, Problem> {
     let view = hub.view();
-    let Some(service) = view.service.as_ref().filter(|_| view.session(name).is_some()) else {
-        return false;
-    };
-    awaits_quorum(hub, name).await
-        && service.query(|engine, _| engine.records().is_current()).await == Ok(true)
+    let is_running = view.session(name).is_some() && !view.has_left();
+    let Some(service) = view.service.as_ref().filter(|_| is_running) else { return Ok(false) };
+    let (own, session) = (hub.clone(), name.to_owned());
+    let serials = blocking(move || results::serials_of_book(&own, &session, &book)).await?;
+    let is_its = |note: &Tagged| matches!(note.1, Kind::Note(it) if serials.contains(&it));
+    for note in seal_notes(hub, name).await?.into_iter().filter(is_its) {
+        let needs_no_wait = move |engine: &Engine| {
+            let own = engine.records();
+            own.is_kept(note) || !own.is_current() || !own.has(note) || own.is_due(note)
+        };
+        if !holds_within(service, BRIEFLY, needs_no_wait).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Waits a little for a quorum to store the positions of a result that has just come. Whoever has read

@@ -220,6 +220,17 @@ pub(crate) fn book_records(hub: &Hub, session: &str) -> Result<BookRecords, Prob
     hub.transact(|disk| Noted::read(disk, session).books)
 }
 
+/// The serials of the records of the book with this id.
+pub(crate) fn serials_of_book(
+    hub: &Hub,
+    session: &str,
+    book: &Option<String>,
+) -> Result<Vec<u64>, Problem> {
+    let is_its = |note: &Note| matches!(note, Note::Book(record) if record.book == *book);
+    let notes = hub.transact(|disk| Noted::read(disk, session).notes)?;
+    Ok(notes.into_iter().filter(|(_, note)| is_its(note)).map(|(serial, _)| serial).collect())
+}
+
 /// Notes what a report leaves unconfirmed, and its changes if it has any. Says whether that was news.
 pub(super) fn note_comparison(
     disk: &mut dyn Disk,

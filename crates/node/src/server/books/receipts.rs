@@ -30,7 +30,9 @@ pub(crate) async fn submissions(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
 ) -> Result<Json<Vec<Submission>>, Problem> {
-    list(&hub, &name).await.map(Json)
+    let all = list(&hub, &name).await?;
+    check_record_is_held(&hub, &name, all.iter().rfind(|own| own.receipt.is_some())).await?;
+    Ok(Json(all))
 }
 
 /// Show a submission, once it is no longer being dealt or the wait is over.
@@ -66,8 +68,10 @@ pub(crate) async fn submission(
         })?;
         if found.state == SubmissionState::Dealing {
             books::check_not_called_off(&hub, &name).await?;
-        } else if found.receipt.is_some() {
-            check_record_is_held(&hub, &name).await?;
+        } else if found.receipt.is_some() && hub.view().session(&name).is_some() {
+            // Whoever has the receipt can then count on the notes.
+            crate::records::secure_notes(&hub, &name).await;
+            check_record_is_held(&hub, &name, Some(&found)).await?;
         }
         if found.state != SubmissionState::Dealing || Instant::now() >= deadline {
             return Ok(Json(found));
@@ -151,7 +155,8 @@ pub(crate) async fn verdict(
                 submission: None,
             };
         } else if has_receipt && goal == BookGoal::Receipt {
-            check_record_is_held(&hub, &name).await?;
+            crate::records::secure_notes(&hub, &name).await;
+            check_record_is_held(&hub, &name, verdict.submission.as_ref()).await?;
         }
         let left = deadline.saturating_duration_since(Instant::now());
         if verdict.next != NextStep::Wait || left.is_zero() {
@@ -183,16 +188,19 @@ pub(crate) async fn own_book(
 ) -> Result<Json<OwnBook>, Problem> {
     let describe = if or_last { OwnBooks::describe_or_last } else { OwnBooks::describe };
     let own = describe(&OwnBooks::of(&hub, &name).await?, &hub.view(), &name)?;
-    if own.counted.is_some() {
-        check_record_is_held(&hub, &name).await?;
-    }
+    check_record_is_held(&hub, &name, own.counted.as_ref()).await?;
     Ok(Json(own))
 }
 
 /// Keeps a receipt back until a quorum has its book's record, so that whoever has the receipt can count on that.
-async fn check_record_is_held(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
+async fn check_record_is_held(
+    hub: &Arc<Hub>,
+    name: &str,
+    book: Option<&Submission>,
+) -> Result<(), Problem> {
+    let Some(book) = book else { return Ok(()) };
     let cause = "the book is accepted, and its receipt waits until a quorum has stored its record";
-    match crate::records::holds_receipt_back(hub, name).await {
+    match crate::records::holds_receipt_back(hub, name, book.id.clone()).await? {
         true => Err(Problem::new(Code::Unavailable, cause)),
         false => Ok(()),
     }
@@ -207,6 +215,7 @@ pub(crate) async fn proof(
 ) -> Result<Response, Problem> {
     let books = OwnBooks::of(&hub, &name).await?;
     let own = books.describe_or_last(&hub.view(), &name)?;
+    check_record_is_held(&hub, &name, own.counted.as_ref()).await?;
     let lost = if books.may_recover() { Code::NotYet } else { Code::NotFound };
     let receipt = own.counted.or(own.interrupted).and_then(|counted| counted.receipt);
     blocking(move || {
