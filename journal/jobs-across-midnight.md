@@ -18,7 +18,7 @@ A retry and the next day's job are the same command, and may have the same file.
 
 A diary entry holds up only one night, so a firm with an unchanging book cannot be shut out for good. The ages are by the members' clocks. A filer keeps the diary in its own folder, with the book's digest under its second secret, since its `--out` may be new each day.
 
-A mended file with the same revision still passes for the next day's book. Nothing tells the two apart.
+The first version took other bytes under a revision that was no higher for the next day's book. A tester (a model) retried with the same rows, gzipped a minute later, and they went into the next night. So did a draft's retry after its correction. Other bytes now prove nothing, and only the time since the job's first and last run does. A run that comes 20 hours after an unfinished job, or 12 after a finished one, is still taken for the next day's. Nothing tells the two apart.
 
 ## The date
 

@@ -57,6 +57,26 @@ def test_a_banks_retry_or_correction_after_midnight_stays_out_of_the_next_night(
     stop(job.process)
 
 
+@both
+def test_a_retry_after_midnight_is_known_by_the_time_whatever_its_file(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, client: str
+) -> None:
+    clock, noon = before_noon(monkeypatch, consortium.root)
+    alder, *_ = nodes = consortium.found()
+    everyone(nodes, *order("night", noon + 11 * HOUR, 1440), *consortium.clearing)
+    (job := Job(client, alder, consortium.book("300.00"))).awaits_the_result()
+    stop(job.process)
+    consortium.file(utc("night-%F", noon), nodes[1:])
+    clock.set(noon + 11.5 * HOUR, nodes)
+    alder.ok("result", utc("night-%F", noon), "--wait")
+    Job(client, alder, consortium.book("400.00"), "--revision", 2).ends(REFUSED)
+    clock.set(noon + 12 * HOUR + 600, nodes)
+    # The correction is exported again, and then the draft's job runs again.
+    for amount, revision in [("400.0", 2), ("300.00", 1)]:
+        again = [consortium.book(amount), "--revision", revision, "--timeout", 20]
+        Job(client, alder, *again).ends(INVALID, "a retry")
+
+
 def test_a_filers_retry_or_correction_after_midnight_stays_out_of_the_next_night(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch
 ) -> None:

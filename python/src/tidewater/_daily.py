@@ -19,7 +19,8 @@ from ._files import File
 from ._saving import replace_result, save
 
 HALF_DAY_S = 12 * 3600
-MOST_OF_A_DAY_S = 20 * 3600
+SOON_S = (HALF_DAY_S, 4 * 3600)
+UNFINISHED_S = (20 * 3600, HALF_DAY_S)
 
 
 @contextmanager
@@ -121,28 +122,27 @@ class Diary:
     def _choose(self, entries: dict[str, Any], night: str, unix_s: int) -> str:
         job, own = entries["last"], {"revision": self.revision, "book": self.book}
         if job and job["night"] == night:
+            job["runs_unix_s"][1] = unix_s
             if self.revision >= job["revision"]:
                 job.update(own, has_ended=False)
             return night
         if job and job["night"] < night and job["held_up"] in (None, night):
-            earlier, age_s, goes_on = (
-                job["night"],
-                unix_s - job["began_unix_s"],
-                not job["has_ended"],
-            )
-            is_same, is_recent = job["book"] == self.book, age_s < HALF_DAY_S
-            if is_same and is_recent and goes_on:
+            earlier, goes_on, is_same = job["night"], not job["has_ended"], job["book"] == self.book
+
+            def is_within(limits: tuple[int, int]) -> bool:
+                runs = zip(job["runs_unix_s"], limits, strict=True)
+                return any(unix_s < run_s + limit for run_s, limit in runs)
+
+            if is_same and is_within(SOON_S) and goes_on:
                 return str(earlier)
-            is_higher = self.revision > job["revision"]
-            may_be_corrected = is_recent or (goes_on and age_s < MOST_OF_A_DAY_S)
-            if (is_recent or goes_on) if is_same else (is_higher and may_be_corrected):
+            if is_within(SOON_S) or (goes_on and (is_same or is_within(UNFINISHED_S))):
                 job["held_up"] = night
                 raise InvalidError(
-                    f"today's night is {night}, but this may be "
-                    f"{'a retry' if is_same else 'a correction'} of the job for {earlier}, so "
-                    f"nothing was sent. Give `session={earlier!r}` or `session={night!r}`"
+                    f"today's night is {night}, but this may be a retry or a correction of the job "
+                    f"for {earlier}, so nothing was sent. Give `session={earlier!r}` or "
+                    f"`session={night!r}`"
                 )
-        begun = {"night": night, "began_unix_s": unix_s, "has_ended": False, "held_up": None}
+        begun = {"night": night, "runs_unix_s": [unix_s] * 2, "has_ended": False, "held_up": None}
         entries["last"] = begun | own
         return night
 

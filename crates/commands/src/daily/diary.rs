@@ -15,10 +15,11 @@ use tidewater_protocol::orders::date_in;
 use tidewater_tables::{Readers, Source};
 
 const FILE: &str = ".job";
-/// No next day's job begins as soon as this after the last.
+/// No next day's job begins as soon as this after the last has begun, or after its last run.
+const SOON_S: [u64; 2] = [HALF_DAY_S, 4 * 3600];
+/// A job that has no final answer may run again for longer, until the next is nearly due.
+const UNFINISHED_S: [u64; 2] = [20 * 3600, HALF_DAY_S];
 const HALF_DAY_S: u64 = 12 * 3600;
-/// A job that has not ended may get a correction until the next is nearly due.
-const MOST_OF_A_DAY_S: u64 = 20 * 3600;
 
 /// The members' word on a job's night.
 pub struct Today {
@@ -41,7 +42,8 @@ struct Job {
     night: String,
     revision: u64,
     book: Option<Digest>,
-    began_unix_s: u64,
+    /// When its first run began, and its last on that night's date.
+    runs_unix_s: [u64; 2],
     /// Whether a run has had the final word on that book.
     has_ended: bool,
     /// The night that a run was refused for on its account. It holds up no other.
@@ -122,6 +124,7 @@ impl Diary<'_> {
         }
         match last {
             Some(job) if job.night == night => {
+                job.runs_unix_s[1] = unix_s;
                 if revision >= job.revision {
                     *job = Job { revision, book, has_ended: false, ..job.clone() };
                 }
@@ -130,22 +133,19 @@ impl Diary<'_> {
             Some(job)
                 if job.night < night && job.held_up.as_ref().is_none_or(|it| *it == night) =>
             {
-                let age_s = unix_s.saturating_sub(job.began_unix_s);
-                let is_recent = age_s < HALF_DAY_S;
+                let is_within = |limits: [u64; 2]| {
+                    job.runs_unix_s.iter().zip(limits).any(|(run_s, limit)| unix_s < run_s + limit)
+                };
+                let is_recent = is_within(SOON_S);
                 if is_same(job) && is_recent && !job.has_ended {
                     return Ok(job.night.clone());
                 }
-                let may_be = match is_same(job) {
-                    true => (is_recent || !job.has_ended).then_some("a retry"),
-                    false => (revision > job.revision
-                        && (is_recent || !job.has_ended && age_s < MOST_OF_A_DAY_S))
-                        .then_some("a correction"),
-                };
-                if let Some(may_be) = may_be {
+                // Other bytes prove nothing, since a retry may export its book again.
+                if is_recent || !job.has_ended && (is_same(job) || is_within(UNFINISHED_S)) {
                     let earlier = &job.night;
                     let cause = format!(
-                        "today's night is {night}, but this may be {may_be} of the job for {earlier}, so nothing \
-                         was sent. Give `--session {earlier}` or `--session {night}`"
+                        "today's night is {night}, but this may be a retry or a correction of the job for \
+                         {earlier}, so nothing was sent. Give `--session {earlier}` or `--session {night}`"
                     );
                     job.held_up = Some(night);
                     return Err(Kind::Invalid.because(cause));
@@ -153,9 +153,8 @@ impl Diary<'_> {
             }
             _ => {}
         }
-        let (began_unix_s, has_ended, held_up) = (unix_s, false, None);
-        *last =
-            Some(Job { night: night.clone(), revision, book, began_unix_s, has_ended, held_up });
+        let (runs_unix_s, has_ended, held_up) = ([unix_s; 2], false, None);
+        *last = Some(Job { night: night.clone(), revision, book, runs_unix_s, has_ended, held_up });
         Ok(night)
     }
 
