@@ -4,10 +4,11 @@ import hashlib
 import time
 
 import pytest
+from clock import before_noon
 from codes import INVALID, TIMEOUT, UNAVAILABLE
-from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
 from releases import FIRST_BUILD
-from steps import HOUR, call, secret_of, warnings
+from steps import DAY, HOUR, call, everyone, secret_of, warnings
 from test_layouts import USUAL, ReplacedLayout
 from test_night import Job, both
 from test_recovery import key_of, recover, wipe
@@ -210,3 +211,40 @@ def test_the_first_build_reads_and_replaces_an_order_with_its_note(consortium: C
     assert "net 300.00" in alder.ok(*check)
     restart_as("tidewater")
     assert "net 300.00" in alder.ok(*check) and is_in_doubt(series)
+
+
+@pytest.mark.parametrize("has_publisher", [False, True])
+def test_the_old_layout_reads_the_nights_under_the_old_terms(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, has_publisher: bool
+) -> None:
+    clock, noon = before_noon(monkeypatch, consortium.root)
+    alder, *others = nodes = consortium.found()
+    book = consortium.write("sides.csv", "cell,amount,side\nacme/fx,300.00,S\n")
+    old, new = (
+        order("night", noon, 120, consortium.write(f"{short}.txt", f"{USUAL}{sides}"))
+        for short, long in ["SB", "BS"]
+        for sides in [f"negate = side={short}\nkeep-sign = side={long}\n"]
+    )
+    if has_publisher:
+        old += [*consortium.clearing, "--follow", "alder", *consortium.no_floor]
+        new += [*consortium.clearing, "--follow", "alder", "--concentrated-above", 100]
+    else:
+        old += consortium.clearing
+        wider = consortium.write("wider.csv", f"{CATALOGUE}other,other,1.00\n")
+        new += ["--catalogue", wider, *consortium.currency]
+
+    def net(day: int) -> str:
+        alder.ok("watch", night := utc("night-%F", noon + day * DAY), "--until", "open")
+        return str(alder.json("check", book, "--session", night)["totals"][0]["net"])
+
+    everyone(nodes, *old)
+    assert net(0) == "-300.00"
+    for revision in (2, 3):
+        alder.ok(*new, "--revision", revision, "--until-agreed")
+        assert net(0) == "-300.00"
+    # A night that has opened keeps its terms, and so its layout.
+    everyone(others, *new, "--revision", 2, "--until-agreed")
+    assert net(0) == "-300.00"
+    consortium.file(utc("night-%F", noon), nodes, book)
+    clock.set(noon + DAY - HOUR, nodes)
+    assert net(1) == "300.00"

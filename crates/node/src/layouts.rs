@@ -169,13 +169,11 @@ fn prefix_of(view: &NodeView, session: &str) -> Option<String> {
 }
 
 /// Which of an order's layouts reads a session's books.
-pub(crate) fn for_night<'a>(
-    view: &NodeView,
-    order: &'a Standing,
-    session: &str,
-) -> Option<&'a str> {
-    let declared = view.plans.get(session).map(|(_, plan)| plan.declarations());
-    order.layouts().min_by_key(|text| declared.is_some_and(|it| !fits(text, it)))
+pub(crate) fn for_night(view: &NodeView, order: &Standing, session: &str) -> Option<String> {
+    let plan = view.plans.get(session).map(|(_, plan)| plan);
+    let is_unfit = |text: &&str| plan.is_some_and(|it| !fits(text, it.declarations()));
+    let kept = plan.and_then(|it| order.layout_until_agreed(view, it.job()));
+    kept.or_else(|| order.layouts().min_by_key(is_unfit).map(Into::into))
 }
 
 /// The bank's last order for a session's series.
@@ -230,7 +228,7 @@ pub(crate) fn of_series(view: &NodeView, session: &str) -> Result<Option<Layout>
         return Ok(None);
     };
     let (code, cause) = match order.as_ref().map(|order| for_night(view, order, session)) {
-        Some(Some(text)) => return Ok(Some(Layout::parse(NAME, text)?)),
+        Some(Some(text)) => return Ok(Some(Layout::parse(NAME, &text)?)),
         Some(None) => (
             Code::Invalid,
             "its order has none. Make one from a usual book with `tidewater layout new`, and give it \

@@ -11,11 +11,13 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::Revision;
+use tidewater_base::{Digest, Revision};
+use tidewater_program::{Job, kept::unbound};
 use tidewater_protocol::{
     Phase,
     decisions::{Decision, Subject, Value},
     orders::{LOOK_BACK_S, date_in},
+    series::split,
 };
 
 /// What the note starts with. No layout has this character.
@@ -41,6 +43,23 @@ pub(crate) struct FormerLayouts {
     /// When that order was set, or 0 if it was the prefix's first.
     pub since_unix_ms: u64,
     replaced: Vec<Replaced>,
+    until_agreed: Option<UntilAgreed>,
+}
+
+/// The layout of the standing terms that an order keeps to until its own are agreed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct UntilAgreed {
+    terms: Digest,
+    has_publisher: bool,
+    /// The digest of [what their nights have in common](common_part).
+    common: Digest,
+    layout: String,
+}
+
+/// As much of a night's job as its standing terms fix.
+fn common_part(job: &Job, has_publisher: bool) -> Digest {
+    let common = if has_publisher { split(job).0 } else { unbound(job.clone()) };
+    Digest::of("tidewater 7 nights' common part", &common)
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,15 +73,13 @@ struct Replaced {
 impl FormerLayouts {
     /// Those of the order that a decision names. Without the order or its note, nothing is known of earlier ones.
     pub fn of(decision: Decision, order: Option<&Standing>) -> Self {
-        let entries = order.and_then(|it| it.layout.as_deref()).unwrap_or_default();
-        let note = entries.split(BETWEEN_LAYOUTS).find_map(|entry| entry.strip_prefix(NOTE));
-        let note = note.and_then(|note| serde_json::from_str::<Self>(note).ok());
         let revision = decision.revision;
         // An amendment keeps the layout, and its serial is odd.
         let since_unix_ms =
             if decision.serial <= 1 { 0 } else { order.map_or(u64::MAX, |it| it.set_unix_ms) };
-        let alone = Self { revision, since: revision, since_unix_ms, replaced: Vec::new() };
-        match note {
+        let (replaced, until_agreed) = Default::default();
+        let alone = Self { revision, since: revision, since_unix_ms, replaced, until_agreed };
+        match order.and_then(Standing::note) {
             Some(note) if note.revision == revision => note,
             Some(copied) => Self { replaced: copied.replaced, ..alone },
             None => alone,
@@ -93,6 +110,33 @@ impl FormerLayouts {
 }
 
 impl Standing {
+    fn note(&self) -> Option<FormerLayouts> {
+        let mut entries = self.layout.as_deref()?.split(BETWEEN_LAYOUTS);
+        serde_json::from_str(entries.find_map(|entry| entry.strip_prefix(NOTE))?).ok()
+    }
+
+    /// The layout that it keeps for a night with this job, if that is under the terms before its own.
+    pub fn layout_until_agreed(&self, view: &NodeView, night: &Job) -> Option<String> {
+        let old = self.note()?.until_agreed.filter(|_| self.timetable.until_agreed)?;
+        let has_publisher = self.named.terms.publisher.is_some();
+        // A job shows neither who publishes nor whether its nights are cold.
+        let is_new = common_part(night, has_publisher) == common_part(&self.job, has_publisher)
+            && view.series(&self.timetable.prefix).is_none_or(|it| it.terms.digest != old.terms);
+        (!is_new && common_part(night, old.has_publisher) == old.common).then_some(old.layout)
+    }
+
+    /// What it keeps of the order that it replaces, until its own terms are agreed.
+    fn until_agreed(&self, earlier: &Self) -> Option<UntilAgreed> {
+        let (own, terms) = (self.terms().id().digest, earlier.named.terms.digest);
+        if self.previous? != terms || terms == own {
+            return earlier.note()?.until_agreed.filter(|it| it.terms != own);
+        }
+        let has_publisher = earlier.named.terms.publisher.is_some();
+        let (common, layout) =
+            (common_part(&earlier.job, has_publisher), earlier.layouts().next()?.into());
+        Some(UntilAgreed { terms, has_publisher, common, layout })
+    }
+
     /// The same order, with the note on the layout that it replaces now under this revision.
     pub fn noting_former_layouts(
         mut self,
@@ -110,6 +154,7 @@ impl Standing {
         let first = Decision::start(revision, Value::Nothing);
         let mut note =
             FormerLayouts { revision, ..FormerLayouts::of(decision.unwrap_or(first), earlier) };
+        note.until_agreed = earlier.and_then(|it| self.until_agreed(it));
         note.since_unix_ms = note.since_unix_ms.min(now_ms);
         note.replaced.retain_mut(|it| {
             it.nights.retain(|night, _| nights.contains(night));
@@ -129,9 +174,7 @@ impl Standing {
             let layout = match (decision, earlier) {
                 (None, _) => Some(FormerLayout::Nothing),
                 (_, None) => Some(FormerLayout::Lost),
-                (_, Some(order)) => {
-                    for_night(view, order, &night).map(|text| FormerLayout::Text(text.into()))
-                }
+                (_, Some(order)) => for_night(view, order, &night).map(FormerLayout::Text),
             };
             if let Some((layout, last)) = layout.zip(last) {
                 note.add(layout, night.clone(), last);
