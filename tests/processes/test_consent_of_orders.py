@@ -270,7 +270,10 @@ def test_a_night_that_is_approved_by_hand_has_its_series_terms(series: Series) -
     assert "--catalogue" in refusal(alder, *rerun, "--disclose", "cells")
     assert "series" in refusal(alder, "approve", "monday", "--yes")
 
-    each(lambda node: node.ok("approve", "n-2029-12-31", "--yes"), series.nodes)
+    # One bank has moved on, and keeps to the terms in force until the others have.
+    series.order(*clearing, "--disclose", "cells", "--cold", "--until-agreed", nodes=[alder])
+    given = each(lambda node: node.json("approve", "n-2029-12-31", "--yes"), series.nodes)
+    assert len({it["proposal"] for it in given}) == 1
     alder.ok("watch", "n-2029-12-31", "--until", "open")
 
 

@@ -76,16 +76,29 @@ pub(super) fn kept_terms(hub: &Hub, prefix: &str) -> Result<(StandingTerms, Arc<
     }
 }
 
-/// The job that a prefix's next night would have.
+/// The job of this bank's order, if that has its own tables, or else that of the prefix's next night.
 pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
+    match current(hub)?.newest_order(prefix) {
+        Some(order) if order.named.terms.publisher.is_none() => Ok(order.job.clone()),
+        _ => Ok(next_night(hub, prefix)?.0),
+    }
+}
+
+/// The job that a prefix's next night would have, and whether it would be cold. An order may keep to its earlier terms.
+pub(crate) fn next_night(hub: &Hub, prefix: &str) -> Result<(Arc<Job>, bool), Problem> {
     let view = current(hub)?;
-    let series = match view.newest_order(prefix) {
-        Some(order) if order.named.terms.publisher.is_none() => return Ok(order.job.clone()),
-        Some(order) => view.followed(order),
-        None => view.series(prefix),
+    let order = view.newest_order(prefix);
+    let series = order.map_or_else(|| view.series(prefix), |order| view.followed(order));
+    let is_own = |order: &&Arc<Standing>| {
+        order.named.terms.publisher.is_none()
+            && series.is_none_or(|series| series.terms == order.named.terms)
     };
-    match series.and_then(Source::in_force) {
-        Some(Source::Series(terms, tables)) => Ok(documents(hub).version(terms, tables)?.1),
+    match (order.filter(is_own), series.and_then(Source::in_force)) {
+        (Some(order), _) => Ok((order.job.clone(), order.cold)),
+        (None, Some(Source::Series(terms, tables))) => {
+            let (terms, job) = documents(hub).version(terms, tables)?;
+            Ok((job, terms.cold))
+        }
         _ => Err(no_job(prefix)),
     }
 }

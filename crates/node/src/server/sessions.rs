@@ -7,7 +7,7 @@ use crate::{
     handover::upgrade::interrupted,
     hub::{Hub, NodeView, parsing, unix_ms},
     proposals, queries,
-    schedule::{floor, job_of},
+    schedule::{floor, job_of, next_night},
     terms,
 };
 use axum::{
@@ -184,8 +184,8 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
             }
             Program::Order(prefix) => {
                 let prefix = if prefix.is_empty() { series_of(&name)?.into() } else { prefix };
-                let is_cold = view.newest_order(&prefix).is_some_and(|order| order.cold);
-                (job_of(&hub, &prefix)?, cold || is_cold, None)
+                let (job, is_cold) = next_night(&hub, &prefix)?;
+                (job, cold || is_cold, None)
             }
             program => (proposals::job(&hub, program, &banks)?, cold, None),
         };
