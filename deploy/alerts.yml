@@ -56,6 +56,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The certificate of the filers' listener is about to expire, or its renewal is refused. Run tidewater doctor."}
+      - alert: TidewaterDamagedDisk
+        expr: tidewater_damage_met_total > 0
+        labels: {severity: warning}
+        annotations: {summary: "The node has met damage on its disk since it started. Read its log, and check the disk."}
       - alert: TidewaterDamagedResults
         expr: tidewater_damaged_results > 0
         for: 30m

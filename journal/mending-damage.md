@@ -15,7 +15,9 @@ A flag that makes `get` salvage was the other option. It hides from the reader t
 
 Any reader may be the one that finds damage, while the engine keeps lists of what is stored. So the archive signals when values have gone or come back by themselves, and the engine counts again.
 
-## The index has a twin
+Damage that a node bears would otherwise show only in its log, so `tidewater_damage_met_total` counts it, with an alert.
+
+## The index has a mirror
 
 | Option | Why not |
 | --- | --- |
@@ -24,18 +26,18 @@ Any reader may be the one that finds damage, while the engine keeps lists of wha
 | Parity over groups of pages | It takes 6% and not 100%, but needs a checksum for each page and has a hole between two writes |
 | **A second copy of each page** | Chosen |
 
-The twin is written beside the index and never synced. It needs no trust, since redb's header leads to a checksum of every page. A start that finds the index damaged opens it with the twin's pages under the index's own header, and copies them over only if all of that verifies. So a twin that a power cut or 0.6.0 has left behind can take no commit back. A running node knows each page's checksum, and mends single pages.
+The mirror is written beside the index and never synced. It needs no trust, since redb's header leads to a checksum of every page. A start that finds the index damaged opens it with the mirror's pages under the index's own header, and copies them over only if all of that verifies. So a mirror that a power cut or 0.6.0 has left behind can take no commit back. A running node knows each page's checksum, and mends single pages.
 
-The twin's bytes have their halves swapped, so that storage which keeps equal blocks once still has two. The first plan was to invert them, which would have filled the file's holes.
+The mirror's bytes have their halves swapped, so that storage which keeps equal blocks once still has two. The first plan was to invert them, which would have filled the file's holes.
 
 The long values of vital tables, such as the rosters of 100 banks, now lie in the index too. That is a layout which 0.6.0 reads.
 
-**What stays fatal** is the index's header, the file `owner`, a missing index, and damage to both copies. The twin has no header, since an older one could verify and so undo commits. A disk with less free space than twice the index does without a twin, and logs that.
+**What stays fatal** is the index's header, the file `owner`, a missing index, and damage to both copies. The mirror has no header, since an older one could verify and so undo commits. A disk with less free space than twice the index does without a mirror, and logs that.
 
 ## A roster's store is fetched again
 
 The protocol already bears an empty disk, and an archive that is ahead of the roster's store. So a node that meets such damage starts itself again, reads that store whole, and erases it if the damage is still there. The archive stays, with the positions and the results that only this bank has. The same goes for one kept night.
 
-Dropping only the damaged share lost. It would leave states that no test of restores has reached, whereas an empty store is the best tested of all. A twin for these indexes lost too, as they are on the night's hot path and in its budget of disk.
+Dropping only the damaged share lost. It would leave states that no test of restores has reached, whereas an empty store is the best tested of all. A mirror for these indexes lost too, as they are on the night's hot path and in its budget of disk.
 
 The node reads the store again before it erases it, so a read error that passes costs only the restart. Until it has caught up, it counts among the t faults, as it did while it was down.

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start
-from steps import HOUR, await_caught_up, everyone, rows
+from steps import HOUR, await_caught_up, call, everyone, rows, secret_of
 from stored import PAGE, Value, values
 from test_kept import await_kept
 from test_records import long_job
@@ -94,6 +94,8 @@ def test_one_value_of_every_table_is_damaged(
     consortium.open("query", live, query)
     assert rows(alder, "query", "total") == [{"total": "1200.00"}]
     assert is_running(alder) and "damaged" in alder.log.read_text()
+    _, metrics = call(alder, secret_of(alder), "GET", "/metrics")
+    assert re.search(r"(?m)^tidewater_damage_met_total [1-9]", metrics)
 
 
 def damage_the_catalogue(node: Node) -> None:

@@ -12,7 +12,7 @@ from consortium import LAYOUT, PATIENCE, Consortium, Node, order, soon, start, u
 from expected import expect, known_issue
 from releases import NEXT, OWN, Package, approve, is_outdated, logs, stage, switch_to, wait
 from steps import HOUR, await_caught_up, everyone, paused, rows
-from test_damage import QUERY
+from test_damage import QUERY, long_night
 from test_small_disks import disk_for
 from test_staging_readiness import found_on_the_last_release
 
@@ -187,3 +187,27 @@ def test_a_quorum_switches_to_this_release_beside_a_bank_that_lacks_a_kept_night
     has_switched = switch_beside_a_dead_bank(consortium, nodes, OWN, 10, clock)
     assert has_switched or "Not every member holds" in nodes[0].ok("upgrade", "status")
     expect(has_switched, "the dead bank holds up the switch")
+
+
+def test_a_certificate_that_would_stop_the_next_start_fails_the_staging(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = found_on_the_last_release(consortium, package)
+    tls = '{certificate = "gone.crt", key = "gone.key"}'
+    alder.configure(filers=f'{{listen = "{consortium.free_address()}", tls = {tls}}}')
+    refused = alder.answer("upgrade", "stage", OWN)
+    assert refused.returncode == UNSOUND and "gone.crt" in refused.stderr, refused
+
+
+def test_long_terms_that_nights_share_cross_the_switch(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    for name in ["monday", "tuesday"]:
+        long_night(consortium, name, nodes)
+        consortium.finish(name, nodes)
+    package.install(NEXT)
+    switch_to(NEXT, nodes)
+    for name in ["monday", "tuesday"]:
+        alder.ok("result", name)
+    assert "damaged" not in alder.log.read_text()

@@ -9,10 +9,10 @@ use crate::{
     handover::{stores, upgrade},
     kept_store::KeptStore,
 };
-use std::{fs, path::Path};
+use std::{fs, path::Path, sync::atomic::Ordering};
 use tidewater_base::{Digest, Disk, DiskError, Key};
 use tidewater_protocol::this_release;
-use tidewater_store::{Owner, Store, StoreError, released, tells_of_damage};
+use tidewater_store::{DAMAGE_MET, Owner, Store, StoreError, released, tells_of_damage};
 
 /// Where a store waits to be erased. A crash must not leave part of one in its place.
 const DOOMED: &str = "damaged";
@@ -75,6 +75,7 @@ fn erase_if_damaged(
 ) -> Result<bool, Error> {
     let Some(cause) = read.err().filter(tells_of_damage) else { return Ok(false) };
     tracing::error!(store = %store.display(), %cause, "erased a damaged store, which the other members give again");
+    DAMAGE_MET.fetch_add(1, Ordering::Relaxed);
     erase_doomed(folder)?;
     fs::rename(store, folder.data_path().join(DOOMED)).map_err(|cause| Error::io(store, cause))?;
     erase_doomed(folder).map(|()| true)

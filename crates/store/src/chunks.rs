@@ -20,8 +20,9 @@ const CHUNK_LENS: [usize; 3] = [128 << 10, 256 << 10, 1 << 20];
 
 /// What the keys of lists and chunks start with. No table's name does.
 pub const HIDDEN: &str = "~";
-const LIST: &str = "~list/";
-const CHUNK: &str = "~chunk/";
+pub const LIST: &str = "~list/";
+/// What the key of a chunk starts with, on a disk that [shows them](crate::StoreDisk::in_chunks).
+pub const CHUNK: &str = "~chunk/";
 
 /// The values that are stored in chunks.
 #[derive(Default)]

@@ -1,6 +1,6 @@
 //! The [`Disk`] of a real node.
 
-use crate::chunks::{Chunked, HIDDEN, MIN_SHARED};
+use crate::chunks::{Chunked, HIDDEN, LIST, MIN_SHARED};
 use crate::error::{Result, StoreError};
 use crate::index::Lookup;
 use crate::plain::Plain;
@@ -25,11 +25,12 @@ pub struct StoreDisk {
 struct Files {
     plain: Plain,
     chunked: Chunked,
+    shows_chunks: bool,
 }
 
 impl StoreDisk {
-    pub(crate) fn open(store: &Path, name: &str, store_lock: Arc<File>, has_twin: bool) -> Self {
-        Self::on(Plain::open(store, name, has_twin), Some(store_lock))
+    pub(crate) fn open(store: &Path, name: &str, store_lock: Arc<File>, has_mirror: bool) -> Self {
+        Self::on(Plain::open(store, name, has_mirror), Some(store_lock))
     }
 
     /// A disk on a private copy of the index. Its commits do nothing.
@@ -64,9 +65,23 @@ impl StoreDisk {
         self
     }
 
+    /// The same disk, which shows each list and each chunk as an entry, in place of the values that they make up. A
+    /// copy then reads a shared chunk once, and not for every night that has it.
+    pub fn in_chunks(mut self) -> Self {
+        if let Ok(files) = &mut self.state {
+            (files.chunked, files.shows_chunks) = (Chunked::default(), true);
+        }
+        self
+    }
+
+    /// Takes up the values whose lists and chunks have been put here as such entries.
+    pub fn join_chunks(&mut self) {
+        self.attempt(|files| Chunked::load(&files.plain).map(|it| files.chunked = it));
+    }
+
     fn is_indexed(&self, key: &str) -> bool {
         let mut rests = self.indexed.iter().filter_map(|table| key.strip_prefix(table));
-        rests.any(|rest| rest.starts_with(['/', '@']))
+        key.starts_with(LIST) || rests.any(|rest| rest.starts_with(['/', '@']))
     }
 
     /// Whether values have gone or come back by themselves, since this was last asked. Damage takes them, and a
@@ -197,7 +212,7 @@ impl Disk for StoreDisk {
 
 impl Files {
     fn new(plain: Plain) -> Result<Self> {
-        Ok(Self { chunked: Chunked::load(&plain)?, plain })
+        Ok(Self { chunked: Chunked::load(&plain)?, plain, shows_chunks: false })
     }
 
     fn has(&self, key: &str) -> bool {
@@ -221,7 +236,7 @@ impl Files {
 
     fn keys(&self, prefix: &str) -> Vec<String> {
         let mut keys = self.plain.keys(prefix);
-        keys.retain(|key| !key.starts_with(HIDDEN));
+        keys.retain(|key| self.shows_chunks || !key.starts_with(HIDDEN));
         let whole = keys.len();
         keys.extend(self.chunked.keys(prefix).filter(|key| self.chunked.has(key)).cloned());
         if keys.len() > whole {

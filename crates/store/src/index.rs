@@ -2,9 +2,9 @@
 
 use crate::error::{At, Result, StoreError};
 use crate::files;
+use crate::mirror::{self, Mirror};
 use crate::packs::Extent;
 use crate::pages::CheckedFile;
-use crate::twin::{self, Twin};
 use bytes::Bytes;
 use redb::{CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use std::collections::BTreeMap;
@@ -114,26 +114,27 @@ impl Index {
         })
     }
 
-    /// Opens the index in `folder`, and verifies all of it. If it `has_twin`, damaged pages are taken from that.
-    pub fn open(folder: &Path, has_twin: bool) -> Result<Self> {
+    /// Opens the index in `folder`, and verifies all of it. If it `has_mirror`, damaged pages are taken from that.
+    pub fn open(folder: &Path, has_mirror: bool) -> Result<Self> {
         let path = folder.join(FILE);
         let file = files::private().open(&path).at(&path)?;
         files::drop_cached(&file).at(&path)?;
-        let load = |twin: &Arc<Twin>| Self::load(&path, file.try_clone().at(&path)?, twin.clone());
-        let twin = Arc::default();
-        if !has_twin {
-            return load(&twin);
+        let load =
+            |mirror: &Arc<Mirror>| Self::load(&path, file.try_clone().at(&path)?, mirror.clone());
+        let mirror = Arc::default();
+        if !has_mirror {
+            return load(&mirror);
         }
         let mend = || {
-            let leading = Arc::new(Twin::leading(folder).ok()?);
-            // The index is overwritten only once its header has vouched for every page of the twin.
+            let leading = Arc::new(Mirror::leading(folder).ok()?);
+            // The index is overwritten only once its header has vouched for every page of the mirror.
             drop(load(&leading).ok()?);
             leading.copy_to(&file).and_then(|()| file.sync_data()).ok()?;
-            twin::note_mending();
-            load(&twin).ok()
+            mirror::note_mending();
+            load(&mirror).ok()
         };
-        let index = load(&twin).or_else(|cause| mend().ok_or(cause))?;
-        twin.follow(folder, &file);
+        let index = load(&mirror).or_else(|cause| mend().ok_or(cause))?;
+        mirror.follow(folder, &file);
         Ok(index)
     }
 
@@ -146,20 +147,20 @@ impl Index {
             io::copy(&mut original, &mut copy).at(&path).map(|_| copy)
         };
         let mended = || {
-            let (twin, copy) = (Twin::leading(folder).ok()?, copy().ok()?);
-            twin.copy_to(&copy).ok()?;
+            let (mirror, copy) = (Mirror::leading(folder).ok()?, copy().ok()?);
+            mirror.copy_to(&copy).ok()?;
             Self::load(&path, copy, Arc::default()).ok()
         };
         Self::load(&path, copy()?, Arc::default()).or_else(|cause| mended().ok_or(cause))
     }
 
-    fn load(path: &Path, file: File, twin: Arc<Twin>) -> Result<Self> {
+    fn load(path: &Path, file: File, mirror: Arc<Mirror>) -> Result<Self> {
         let path = path.to_owned();
         // redb would take an empty file for a new database.
         if file.metadata().at(&path)?.len() == 0 {
             return Err(StoreError::Damaged(path));
         }
-        let database = attempt(|| open_database(file, twin)).at(&path)?;
+        let database = attempt(|| open_database(file, mirror)).at(&path)?;
         let places = attempt(|| read_places(&database)).at(&path)?;
         let weight = places.iter().map(|(key, place)| place.weight(key)).sum();
         let file = fs::metadata(&path).at(&path)?;
@@ -279,10 +280,10 @@ impl Index {
     }
 }
 
-fn open_database(file: File, twin: Arc<Twin>) -> std::result::Result<Database, redb::Error> {
+fn open_database(file: File, mirror: Arc<Mirror>) -> std::result::Result<Database, redb::Error> {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-    Ok(builder.create_with_backend(CheckedFile::new(file, twin))?)
+    Ok(builder.create_with_backend(CheckedFile::new(file, mirror))?)
 }
 
 fn read_places(database: &Database) -> std::result::Result<BTreeMap<String, Place>, redb::Error> {

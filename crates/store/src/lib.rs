@@ -5,7 +5,7 @@
 //! lock              held by the process that has the folder open
 //! <disk>.made       says that the disk exists, so that a lost one is never made anew
 //! <disk>/index      a redb database: every key, the small values, and where the others lie
-//! <disk>/index.twin a second copy of that, if the disk outlives rosters
+//! <disk>/index.mirror  a second copy of that, if the disk outlives rosters
 //! <disk>/<n>.pack   the large and the secret values of one commit
 //! ```
 //!
@@ -22,14 +22,16 @@ mod files;
 mod folder;
 mod full;
 mod index;
+mod mirror;
 mod packs;
 mod pages;
 mod plain;
 pub mod released;
-mod twin;
 
 pub use behind::{Durable, WriteBehind};
+pub use chunks::CHUNK;
 pub use disk::StoreDisk;
 pub use error::{StoreError, tells_of_damage};
 pub use folder::{Owner, Store};
 pub use full::{full_for, wait_for_space};
+pub use packs::DAMAGE_MET;

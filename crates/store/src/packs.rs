@@ -14,6 +14,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -216,8 +217,12 @@ fn reports_damage(error: &io::Error) -> bool {
     }
 }
 
+/// How often this process has met damage that it could bear.
+pub static DAMAGE_MET: AtomicU64 = AtomicU64::new(0);
+
 /// Logs that a value is dropped. Its key names a table and a session, and holds no secret.
 pub fn note_damage(pack: &Path, key: &str) {
+    DAMAGE_MET.fetch_add(1, Ordering::Relaxed);
     tracing::error!(file = %pack.display(), key, "a stored value is damaged; check the disk");
 }
 

@@ -2,14 +2,14 @@
 //!
 //! redb verifies its pages when it opens, and trusts them afterwards: a page damaged later could
 //! yield a wrong value or a panic. So this remembers a checksum of each page that passes through, and takes a
-//! page that has changed from the [twin].
+//! page that has changed from the [mirror].
 //!
 //! One byte of redb's header has no checksum, and says which of the last two commits to open. So
 //! this keeps that byte's complement beside it, in the header's padding.
 
 use crate::files::checksum;
 use crate::full::patiently;
-use crate::twin::{self, PAGE, Twin};
+use crate::mirror::{self, Mirror, PAGE};
 use redb::{BackendError, StorageBackend};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -27,18 +27,18 @@ const GUARD: usize = FLAGS + 1;
 #[derive(Debug)]
 pub struct CheckedFile {
     file: File,
-    twin: Arc<Twin>,
+    mirror: Arc<Mirror>,
     sums: Mutex<BTreeMap<u64, [u8; 8]>>,
 }
 
 impl CheckedFile {
-    pub fn new(file: File, twin: Arc<Twin>) -> Self {
-        Self { file, twin, sums: Mutex::default() }
+    pub fn new(file: File, mirror: Arc<Mirror>) -> Self {
+        Self { file, mirror, sums: Mutex::default() }
     }
 
     fn read_checked(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
-        match self.twin.is_leading && offset >= PAGE {
-            true => self.twin.read(offset, out)?,
+        match self.mirror.is_leading && offset >= PAGE {
+            true => self.mirror.read(offset, out)?,
             false => self.file.read_exact_at(out, offset)?,
         }
         if offset == 0 && out.len() > GUARD {
@@ -52,12 +52,12 @@ impl CheckedFile {
         whole_pages(offset, out).all(is_same).then_some(()).ok_or(ErrorKind::InvalidData.into())
     }
 
-    /// Takes pages from the twin and writes them back, if each is known to be right.
+    /// Takes pages from the mirror and writes them back, if each is known to be right.
     fn mend(&self, offset: u64, out: &mut [u8]) -> Option<()> {
         let sums = self.sums();
-        self.twin.read(offset, out).ok().filter(|()| offset >= PAGE)?;
+        self.mirror.read(offset, out).ok().filter(|()| offset >= PAGE)?;
         let known = whole_pages(offset, out).filter(|(page, sum)| sums.get(page) == Some(sum));
-        (known.count() as u64 * PAGE == out.len() as u64).then(twin::note_mending)?;
+        (known.count() as u64 * PAGE == out.len() as u64).then(mirror::note_mending)?;
         self.file.write_all_at(out, offset).ok()
     }
 
@@ -90,7 +90,7 @@ impl StorageBackend for CheckedFile {
             sums.remove(&page);
         }
         sums.extend(whole_pages(offset, data));
-        self.twin.write(offset, data)?;
+        self.mirror.write(offset, data)?;
         let mut data = Cow::from(data);
         if offset == 0 && data.len() > GUARD {
             debug_assert_eq!(data[GUARD], 0, "redb has begun to use its padding");
@@ -102,12 +102,12 @@ impl StorageBackend for CheckedFile {
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
         self.sums().split_off(&(len / PAGE));
-        self.twin.set_len(len)?;
+        self.mirror.set_len(len)?;
         Ok(patiently(|| self.file.set_len(len))?)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        self.twin.sync()?;
+        self.mirror.sync()?;
         Ok(self.file.sync_data()?)
     }
 }

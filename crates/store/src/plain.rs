@@ -21,7 +21,7 @@ pub struct Plain {
 }
 
 impl Plain {
-    pub fn open(store: &Path, name: &str, has_twin: bool) -> Result<Self> {
+    pub fn open(store: &Path, name: &str, has_mirror: bool) -> Result<Self> {
         let folder = &store.join(name);
         let mark = &format!("{name}.made");
         files::make_folder(folder)?;
@@ -34,7 +34,7 @@ impl Plain {
             }
             files::create_whole(store, mark, |file| file.sync_all())?;
         }
-        let index = Index::open(folder, has_twin)?;
+        let index = Index::open(folder, has_mirror)?;
         let live = index.extents().into_iter();
         Ok(Self { packs: Packs::open(folder, live)?, index, lock: Some(lock) })
     }

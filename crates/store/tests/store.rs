@@ -440,7 +440,7 @@ fn any_damaged_page_of_a_lasting_index_is_mended_but_its_header() {
             fatal += usize::from(open(&bare).commit().is_err());
             assert!(contents(&mut released::read(folder.path(), "engine")) == expected, "{page}");
             assert!(contents(&mut open_lasting(&folder)) == expected, "{page}");
-            // A version that knows no twin then opens it too.
+            // A version that knows no mirror then opens it too.
             assert!(contents(&mut open(&folder)) == expected, "{page}");
         }
     }
@@ -461,7 +461,7 @@ fn damage_to_an_open_lasting_index_is_mended() {
 }
 
 #[test]
-fn a_twin_that_is_behind_takes_no_commit_back_and_is_then_brought_up_to_date() {
+fn a_mirror_that_is_behind_takes_no_commit_back_and_is_then_brought_up_to_date() {
     let folder = tempdir().unwrap();
     let write = |mut disk: StoreDisk, seed| {
         disk.put("value", noise(seed, 300));
@@ -586,6 +586,23 @@ fn a_damaged_chunk_breaks_every_value_that_has_it_until_one_brings_it_back() {
     let folder = tempdir().unwrap();
     let mut disk = damaged(folder.path());
     assert!(disk.get("a").is_none() && disk.commit().is_err());
+}
+
+#[test]
+fn a_copy_in_chunks_reads_what_values_share_only_once() {
+    let [old, new] = [(); 2].map(|()| tempdir().unwrap());
+    let mut disk = open(&old).sharing_chunks();
+    ["a", "b", "c"].iter().for_each(|name| disk.put(name, terms(name)));
+    disk.commit().unwrap();
+    let (mut copied, mut bytes) = (open(&new).sharing_chunks(), 0);
+    for (value, key) in contents(&mut released::read(old.path(), "engine").in_chunks()) {
+        bytes += value.as_ref().unwrap().len();
+        copied.put(&key, value.unwrap());
+    }
+    copied.join_chunks();
+    assert!(bytes < 3 * terms("a").len() / 2 && contents(&mut copied) == contents(&mut disk));
+    copied.remove("a");
+    assert!(copied.get("b") == Some(terms("b")) && copied.commit().is_ok());
 }
 
 #[test]

@@ -141,6 +141,11 @@ fn access(page: &mut MetricsText, hub: &Hub) {
     );
     one("audit_lines_lost_total", "Audit lines that could not be written.", &hub.audit.lost);
     one("log_lines_dropped_total", "Log lines that could not be written.", &logs::DROPPED_LINES);
+    one(
+        "damage_met_total",
+        "Damaged values and files that the node has met on its disk.",
+        &tidewater_store::DAMAGE_MET,
+    );
 }
 
 fn results(page: &mut MetricsText, view: &NodeView) {

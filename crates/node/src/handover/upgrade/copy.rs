@@ -65,7 +65,8 @@ pub(super) fn read_all(
 ) -> Result<(), DiskError> {
     for key in old.keys("") {
         let table = key.strip_prefix(SECRET_PREFIX).unwrap_or(&key).split(['/', '@']).next();
-        let is_borne = holds(&key) && !key.starts_with(CERTIFICATES.name())
+        let is_borne = key.starts_with(tidewater_store::CHUNK)
+            || holds(&key) && !key.starts_with(CERTIFICATES.name())
             || table.is_some_and(|it| SALVAGED.contains(&it));
         let value = if is_borne { old.salvage(&key) } else { old.get(&key) };
         value.map_or(Ok(()), |value| take(&key, value))?;

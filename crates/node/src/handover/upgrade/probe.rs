@@ -5,11 +5,12 @@ use super::{
     succession::{draft, last_roster, lineage, lineage_to},
 };
 use crate::{
-    Error, Folder, RosterFile,
+    Config, Error, Folder, RosterFile,
     archive::disk_name,
     handover::staging::{Probed, callers_conditions},
     proposals, resources,
     standing::store,
+    tls::Certified,
 };
 use std::collections::BTreeMap;
 use tidewater_base::{Disk, Roster};
@@ -44,6 +45,7 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
     }
     let (resources, banks) =
         (resources::measure(folder, &config, &roster), RosterFile::from(&roster).names());
+    check_certificates(folder, &config)?;
     check_archive(folder)?;
     let mut faults = faulty_layouts(folder)?;
     for (prefix, night) in nights(folder)? {
@@ -152,7 +154,15 @@ pub(super) fn check_room(folder: &Folder) -> Result<(), Error> {
 
 /// Reads the whole archive, as the switch will.
 pub(super) fn check_archive(folder: &Folder) -> Result<(), Error> {
-    reread(|| Ok(copy::read_all(&mut draft(folder, owner(folder)?)?, |_, _| Ok(()))?))
+    let old = || Ok::<_, Error>(released::read(&folder.archive_path(), &disk_name(owner(folder)?)));
+    reread(|| Ok(copy::read_all(&mut old()?.in_chunks(), |_, _| Ok(()))?))
+}
+
+/// Reads the certificates that a start does. The running node bears one that has gone bad since its own.
+fn check_certificates(folder: &Folder, config: &Config) -> Result<(), Error> {
+    let api = config.tls.as_ref().filter(|_| config.api.is_some() && !config.plain);
+    let listener = config.filers.as_ref().and_then(|filers| filers.tls.as_ref());
+    api.into_iter().chain(listener).try_for_each(|tls| Certified::open(folder, tls).map(drop))
 }
 
 /// A running node may erase a file between two reads, which looks like damage.

@@ -39,7 +39,8 @@ pub(crate) fn succeed(folder: &Folder, own: Release, ask: Ask) -> Result<(), Err
     released::erase(&path, &name).map_err(Error::start)?;
     let mut new = store.disk(&name).sharing_chunks();
     let old = || released::read(&path, &archive::disk_name(from));
-    copy::copy(&mut old(), &mut new)?;
+    copy::copy(&mut old().in_chunks(), &mut new)?;
+    new.join_chunks();
     mark_lost_notes(&mut old(), &mut new);
     mark_lost_positions(&mut old(), &mut new);
     migrations::apply(folder, from, &mut new)?;

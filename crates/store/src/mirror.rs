@@ -2,7 +2,7 @@
 //!
 //! An index is verified whole, and nobody can say which keys a bad page had. So no peer could mend one.
 //!
-//! The twin is never trusted, and so needs no sync. A page of it counts only if it has the checksum that the index's
+//! The mirror is never trusted, and so needs no sync. A page of it counts only if it has the checksum that the index's
 //! own header leads to. One that a power cut or another version has left behind just mends nothing, and the next
 //! start brings it up to date. See `journal/mending-damage.md`.
 
@@ -11,22 +11,23 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 use std::sync::{PoisonError, RwLock};
 
 /// Its name in a disk's folder.
-const FILE: &str = "index.twin";
+const FILE: &str = "index.mirror";
 /// The length of a page. The first is the header, which says what the others must be.
 pub const PAGE: u64 = 4096;
 
-/// The twin of one index. By default there is none.
+/// The mirror of one index. By default there is none.
 #[derive(Debug, Default)]
-pub struct Twin {
+pub struct Mirror {
     open: RwLock<Option<(PathBuf, File)>>,
     /// Whether it stands in for the index's pages, so that they are read from here.
     pub is_leading: bool,
 }
 
-/// Turns an index's bytes into its twin's, and back. Storage that keeps equal blocks only once would otherwise
+/// Turns an index's bytes into its mirror's, and back. Storage that keeps equal blocks only once would otherwise
 /// hold no second copy. Zeros stay, so holes do too.
 fn swap(bytes: &mut [u8]) {
     bytes.iter_mut().for_each(|byte| *byte = byte.rotate_left(4));
@@ -46,15 +47,15 @@ fn align(from: &File, to: &File) -> io::Result<()> {
     Ok(())
 }
 
-impl Twin {
-    /// The twin in `folder`, in place of the index's pages.
+impl Mirror {
+    /// The mirror in `folder`, in place of the index's pages.
     pub fn leading(folder: &Path) -> io::Result<Self> {
         let path = folder.join(FILE);
         let file = files::private().open(&path)?;
         Ok(Self { open: Some((path, file)).into(), is_leading: true })
     }
 
-    /// Brings the twin in `folder` up to date with a sound index, and follows that from now on. A disk does without
+    /// Brings the mirror in `folder` up to date with a sound index, and follows that from now on. A disk does without
     /// one if it has little room, or if that fails.
     pub fn follow(&self, folder: &Path, index: &File) {
         let path = folder.join(FILE);
@@ -75,7 +76,7 @@ impl Twin {
         }
     }
 
-    /// Overwrites the pages of an index that differ from the twin's.
+    /// Overwrites the pages of an index that differ from the mirror's.
     pub fn copy_to(&self, index: &File) -> io::Result<()> {
         self.with(|file| align(file, index))
     }
@@ -108,7 +109,7 @@ impl Twin {
         work(&open.as_ref().ok_or(ErrorKind::NotFound)?.1)
     }
 
-    /// A failure ends the twin, and is the index's only while the twin leads.
+    /// A failure ends the mirror, and is the index's only while the mirror leads.
     fn change(&self, work: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
         let mut open = self.open.write().unwrap_or_else(PoisonError::into_inner);
         let Some((path, file)) = open.as_ref() else { return Ok(()) };
@@ -130,6 +131,7 @@ fn give_up(path: &Path, cause: &io::Error) {
 
 /// Logs that an index has been mended.
 pub fn note_mending() {
+    crate::DAMAGE_MET.fetch_add(1, Ordering::Relaxed);
     tracing::error!(
         "an index was damaged, and has been mended from its second copy; check the disk"
     );
