@@ -40,4 +40,4 @@ The protocol already bears an empty disk, and an archive that is ahead of the ro
 
 Dropping only the damaged share lost. It would leave states that no test of restores has reached, whereas an empty store is the best tested of all. A mirror for these indexes lost too, as they are on the night's hot path and in its budget of disk.
 
-The node reads the store again before it erases it, so a read error that passes costs only the restart. Until it has caught up, it counts among the t faults, as it did while it was down.
+The node reads the store again before it erases it, and erases it only for a missing file or a wrong checksum. The first version also took a read that failed twice for damage, which [was wrong](bugs/passing-read-fault-erased-sound-shares.md). Until it has caught up, it counts among the t faults, as it did while it was down.

@@ -275,6 +275,13 @@ impl Outcome {
         {
             let lost = name(&self.lost);
             format!("the node could not put back {lost}, so only a backup of data/ has them")
+        } else if !self.lost.is_empty() {
+            format!(
+                "no member has the long tables of the order for {}. Repeat the `schedule set` that gave \
+                 them, which is refused but leaves them here, and then this command. Or set it again \
+                 with a higher --revision",
+                listed(&status.lost_orders)
+            )
         } else if !status.lost_orders.is_empty() {
             format!(
                 "no member holds the order for {}, so set it again with a higher --revision",

@@ -3,7 +3,7 @@
 // counts those, also across a change of binary, but for those whose paths contain UNCOUNTED. Nor does
 // it count those of files without a name, which no kill can leave behind: a probe's scratch copy is one.
 // Or, while the symbolic link HUNG exists, it holds up the syncs of paths that contain its target.
-// Or, while the file UNREADABLE exists, it fails the reads of the archive's packs.
+// Or, while the file UNREADABLE exists, it fails the reads of the archive's packs, or of those whose paths contain UNREADABLE_IN.
 // Or it kills the node once a store has committed a key that contains the target of the symbolic link KILL_AFTER.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -70,7 +70,8 @@ int fdatasync(int descriptor) { return count("fdatasync", descriptor); }
 ssize_t read(int descriptor, void *buffer, size_t length) {
     static ssize_t (*real)(int, void *, size_t);
     if (!real) real = dlsym(RTLD_NEXT, "read");
-    if (getenv("UNREADABLE") && !access(getenv("UNREADABLE"), F_OK) && has_path(descriptor, "/archive/", ".pack"))
+    const char *folder = getenv("UNREADABLE_IN") ? getenv("UNREADABLE_IN") : "/archive/";
+    if (getenv("UNREADABLE") && !access(getenv("UNREADABLE"), F_OK) && has_path(descriptor, folder, ".pack"))
         return errno = EIO, -1;
     return real(descriptor, buffer, length);
 }

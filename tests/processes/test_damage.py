@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start
+from releases import fail_reads
 from steps import HOUR, await_caught_up, call, everyone, rows, secret_of
 from stored import PAGE, Value, values
 from test_kept import await_kept
@@ -157,3 +158,44 @@ def test_listing_a_kept_night_fetches_its_damaged_description_again(consortium: 
     arrays = birch.json("kept")[0]["arrays"]
     assert soon(lambda: "archive/description" in alder.log.read_text() or not alder.ok("kept"), 60)
     assert soon(lambda: alder.json("kept")[0]["arrays"] == arrays, PATIENCE / 3)
+
+
+def test_a_bank_files_for_an_open_night_whose_terms_were_damaged(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes, wide_job(consortium, 300))
+    alder.kill()
+    (terms,) = values(alder, "archive/proposal")
+    terms.damage()
+    start([alder])
+    done = alder.run("submit", "monday", consortium.book("300.00"), "--timeout", PATIENCE // 2)
+    assert done.returncode == 0 and "archive/proposal" in alder.log.read_text(), done
+
+
+@pytest.mark.parametrize("store", ["/engine/", "/kept/"])
+def test_reads_that_fail_for_a_while_at_three_banks_erase_nothing(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, store: str
+) -> None:
+    """As on storage that banks share. No peer could give back what all three erased."""
+    *faulty, dogwood = nodes = consortium.found()
+    consortium.night("monday", nodes, [*consortium.clearing, "--keep", "7d"])
+    await_kept(nodes, ["monday"])
+    consortium.open("tuesday", nodes)
+    consortium.file("tuesday", nodes)
+    each(Node.kill, faulty)
+    (fault := fail_reads(monkeypatch, consortium.root)).touch()
+    monkeypatch.setenv("UNREADABLE_IN", store)
+    each(Node.start, faulty)
+
+    def has_met_it(node: Node) -> bool:
+        return bool(re.search("cannot be read|value is damaged", node.log.read_text()))
+
+    assert soon(lambda: any(map(has_met_it, faulty)), PATIENCE)
+    soon(lambda: not any(map(is_running, faulty)), 10)
+    each(Node.kill, faulty)
+    fault.unlink()
+    start(faulty)
+    consortium.finish("tuesday", nodes)
+    query = ["--program", consortium.write("query.tw", QUERY), "--read", "monday"]
+    consortium.open("query", nodes, query)
+    assert rows(dogwood, "query", "total") == [{"total": "1200.00"}]
+    assert not any("erased a damaged" in node.log.read_text() for node in nodes)

@@ -16,6 +16,13 @@ from test_recovery import key_of, positions, wipe
 from test_staging_faults import back_up, restore
 from test_staging_readiness import found_on_the_last_release
 
+CUTOFF = time.time() + 20 * HOUR
+
+
+def change_of_tables(consortium: Consortium) -> list[object]:
+    job, _ = long_job(consortium, "second")
+    return [*order("night", CUTOFF, layout=None), *job, "--revision", 2]
+
 
 def stands(node: Node, revision: int) -> bool:
     shown = node.json("schedule", "show")
@@ -26,9 +33,8 @@ def lose_the_disk_beside_new_tables(consortium: Consortium) -> Done:
     """Members rest before they fetch a bank's next tables, so its disk can go first."""
     alder, *_ = nodes = consortium.found()
     consortium.night("monday", nodes)
-    command = order("night", time.time() + 20 * HOUR)
-    alder.ok(*command, *long_job(consortium, "first")[0])
-    with running(alder, *command, *long_job(consortium, "second")[0], "--revision", 2):
+    alder.ok(*order("night", CUTOFF), *long_job(consortium, "first")[0])
+    with running(alder, *change_of_tables(consortium)):
         assert soon(lambda: stands(alder, 2), PATIENCE, 0.05)
     wipe(alder)
     return alder.run("recover", "--key", key_of(alder), "--timeout", 90)
@@ -41,6 +47,11 @@ def test_an_order_whose_tables_no_member_has_is_named_after_all_else_is_back(
     alder, birch, *_ = consortium.nodes
     assert done.returncode == 0 or "set it again" in done.stderr, done
     assert positions(alder, "monday") == positions(birch, "monday")
+
+    # The command's own tables make the order whole again, with the layout that it took over.
+    alder.answer(*change_of_tables(consortium))
+    alder.ok("recover", "--key", key_of(alder))
+    assert "gross" in alder.ok("schedule", "show")
 
 
 @racy_issue("270: the ledger names an order before any member has its new long tables")

@@ -1,7 +1,7 @@
 //! The store of the kept nights' secrets. It outlives rosters and releases, and is made when first written to.
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
 use tidewater_base::{Disk, DiskError};
@@ -36,9 +36,14 @@ impl KeptStore {
     /// Works on the disk, which it makes if it must.
     pub fn write<T>(&self, work: impl FnOnce(&mut dyn Disk) -> T) -> Result<T, DiskError> {
         let mut disk = self.disk.lock().expect("its lock is not poisoned");
-        let open =
-            || Store::open(&self.path, Owner::default()).map(|store| store.lasting_disk("shares"));
-        let opened = disk.take().map_or_else(open, Ok);
-        Ok(work(disk.insert(opened.map_err(|cause| DiskError(cause.to_string()))?)))
+        let opened = disk.take().map_or_else(|| open(&self.path), Ok)?;
+        Ok(work(disk.insert(opened)))
     }
+}
+
+/// The disk of the store at `path`, which it makes if it must.
+pub(crate) fn open(path: &Path) -> Result<StoreDisk, DiskError> {
+    let store =
+        Store::open(path, Owner::default()).map_err(|cause| DiskError(cause.to_string()))?;
+    Ok(store.lasting_disk("shares"))
 }

@@ -2,17 +2,18 @@
 //!
 //! A roster's store has tables whose values only make sense together, such as shares and the log's blocks. So does
 //! each kept night. A node can lose any of these whole, as it can lose its disk. The archive is never erased here.
+//! Nor is anything that only cannot be read, since that may pass, and at many banks at once.
 
 use crate::{
     Error, Folder,
     files::exists,
     handover::{stores, upgrade},
-    kept_store::KeptStore,
+    kept_store,
 };
 use std::{fs, path::Path, sync::atomic::Ordering};
 use tidewater_base::{Digest, Disk, DiskError, Key};
 use tidewater_protocol::this_release;
-use tidewater_store::{DAMAGE_MET, Owner, Store, StoreError, released, tells_of_damage};
+use tidewater_store::{DAMAGE_MET, Owner, Store, StoreDisk, StoreError, released, tells_of_damage};
 
 /// Where a store waits to be erased. A crash must not leave part of one in its place.
 const DOOMED: &str = "damaged";
@@ -37,7 +38,7 @@ pub fn mend_stores(folder: &Folder) -> Result<bool, Error> {
     }
     let kept = folder.kept_path();
     if exists(&kept)? {
-        let erased = KeptStore::at(kept.clone()).write(erase_damaged_nights).flatten();
+        let erased = kept_store::open(&kept).and_then(|mut disk| erase_damaged_nights(&mut disk));
         has_mended |= erased.as_ref().is_ok_and(|count| *count > 0);
         has_mended |= erase_if_damaged(folder, &kept, erased.map(drop))?;
     }
@@ -59,9 +60,9 @@ fn read_all(path: &Path) -> Result<(), DiskError> {
 }
 
 /// Gives the number of damaged values. The first digest in each key is its night's.
-fn erase_damaged_nights(disk: &mut dyn Disk) -> Result<usize, DiskError> {
+fn erase_damaged_nights(disk: &mut StoreDisk) -> Result<usize, DiskError> {
     let keys = disk.keys("");
-    let damaged = Vec::from_iter(keys.iter().filter(|key| disk.salvage(key).is_none()));
+    let damaged = Vec::from_iter(keys.iter().filter(|key| disk.is_damaged(key)));
     let night_of = |key: &str| key.split('/').find_map(|it| Digest::read(&mut it.split('@')));
     let nights = Vec::from_iter(damaged.iter().map(|key| night_of(key)));
     keys.iter().filter(|key| nights.contains(&night_of(key))).for_each(|key| disk.remove(key));

@@ -79,6 +79,12 @@ impl StoreDisk {
         self.attempt(|files| Chunked::load(&files.plain).map(|it| files.chunked = it));
     }
 
+    /// Whether a value is missing from its file or fails its checksum. It changes nothing.
+    pub fn is_damaged(&self, key: &str) -> bool {
+        let read = self.state.as_ref().map(|files| files.plain.get(key));
+        matches!(read, Ok(Err(StoreError::Damaged(_))))
+    }
+
     fn is_indexed(&self, key: &str) -> bool {
         let mut rests = self.indexed.iter().filter_map(|table| key.strip_prefix(table));
         key.starts_with(LIST) || rests.any(|rest| rest.starts_with(['/', '@']))

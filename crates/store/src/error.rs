@@ -66,8 +66,8 @@ pub enum StoreError {
     Damaged(PathBuf),
     /// A file's device fails to read a value. It may be damaged, or the fault may pass.
     #[error(
-        "{0} cannot be read. Check the disk and start the node again. If that fails too, the file \
-         is missing or damaged, so move the data folder away and restore the node"
+        "{0} cannot be read. Check the disk and start the node again. If that fails too, move the \
+         data folder away and restore the node"
     )]
     Unreadable(PathBuf),
     /// The operating system refused a read, a write or a sync.
@@ -75,7 +75,7 @@ pub enum StoreError {
     Io(PathBuf, io::Error),
 }
 
-/// Whether an error is or quotes [`StoreError::Damaged`] or [`StoreError::Unreadable`]. A disk's failure is only a text.
+/// Whether an error is or quotes [`StoreError::Damaged`]. A read that fails is none, as that may pass. A disk's failure is only a text.
 pub fn tells_of_damage(error: &impl ToString) -> bool {
     error.to_string().contains("is missing or damaged")
 }

@@ -181,6 +181,8 @@ impl EngineSeat {
         let is_alike = |(old, new): (&SessionStatus, &SessionStatus)| {
             (old.proposal, old.approved) == (new.proposal, new.approved)
                 && (new.approved || new.parked)
+                // Terms that were damaged get their plan only once they have come again.
+                && (!new.approved || plans.contains_key(&new.name))
         };
         let are_alike = before.sessions.len() == status.sessions.len()
             && before.sessions.iter().zip(&status.sessions).all(is_alike);

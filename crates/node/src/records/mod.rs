@@ -6,7 +6,7 @@ mod settled;
 mod terms;
 
 use orders::{PAUSE, POLL};
-pub(crate) use orders::{admit_order, secure_order};
+pub(crate) use orders::{admit_order, regain_tables, secure_order};
 pub(crate) use restoring::{restore, sort_for_restoring};
 pub(crate) use settled::Unsettled;
 use settled::{Obstacles, Settled};

@@ -62,6 +62,21 @@ async fn deposit(service: &Service, order: &Arc<Standing>) -> Result<(), Problem
     Ok(())
 }
 
+/// Takes the tables of a request, if they are those of an order that this disk has lost. No member may have got them,
+/// and `recover` can then put that order together again.
+pub(crate) async fn regain_tables(hub: &Hub, request: &Standing) {
+    let (view, prefix) = (hub.view(), &request.timetable.prefix);
+    if let Some(Value::Order(named)) = view.decision_on(prefix).map(|decision| decision.value)
+        && request.deposit().is_some_and(|digest| named.deposit() == Some(digest))
+        && view.lost_orders().contains(prefix)
+        && let Some(service) = view.service.clone()
+    {
+        // Apart from the request, whose line in the audit log must not say that it took effect.
+        let request = Arc::new(request.clone());
+        drop(tokio::spawn(async move { deposit(&service, &request).await }).await);
+    }
+}
+
 /// Which of a prefix's records holds this order.
 async fn slot_of(service: &Service, prefix: &str, order: Digest) -> Result<Option<usize>, Problem> {
     let records = [0, 1].map(|slot| record(prefix, slot, order));

@@ -19,8 +19,8 @@ use tidewater_protocol::{
 const PENDING: &str = "a change of this order waits for the ledger";
 const NO_TABLES: &str = "it waits for a publication, and for `schedule review` at more banks than can be faulty. As many can \
      give their own tables to `schedule set` instead";
-const LATE: &str = "opens late once more banks than can be faulty have submitted a book for it. Or each bank gives \
-     `tidewater approve` its name and the same new `--cutoff`, or skips it with `tidewater cancel`";
+const BY_HAND: &str = "each bank gives `tidewater approve` its name and the same new `--cutoff`, or skips it with \
+     `tidewater cancel`";
 
 impl Standing {
     /// [`Standing::next`], but for sessions that have their results, or that this bank or a quorum has cancelled.
@@ -69,6 +69,23 @@ impl Standing {
             && !(is_offered || is_called || is_known)
     }
 
+    /// Whether waiting books open such a night. It is then sealed as soon as the banks' books are in, and so would
+    /// shut filers out.
+    fn opens_for_books(&self) -> bool {
+        let declared = tidewater_program::declarations(&self.job.source);
+        declared.is_ok_and(|it| it.filer_inputs.is_empty() && !it.inputs.is_empty())
+    }
+
+    /// How such a night comes to run, to follow "the night".
+    fn way_to_open(&self) -> String {
+        match self.opens_for_books() {
+            true => format!(
+                "opens late once more banks than can be faulty have submitted a book for it. Or {BY_HAND}"
+            ),
+            false => format!("does not open by itself. To run it, {BY_HAND}"),
+        }
+    }
+
     /// What to say of the nights since this order's last result that no bank has approved, if there are any.
     fn missed(&self, view: &NodeView, next: &Scheduled, now_s: u64) -> Option<String> {
         let last = self.last_delivered(view, next);
@@ -81,7 +98,10 @@ impl Standing {
                 format!("{} nights from {} to {}", nights.len(), first.name, last.name)
             }
         };
-        Some(format!("this node has seen no approval in time for {names}. Such a night {LATE}"))
+        Some(format!(
+            "this node has seen no approval in time for {names}. Such a night {}",
+            self.way_to_open()
+        ))
     }
 
     /// The latest night since this order's last result that was due, and has ended without one.
@@ -236,7 +256,9 @@ impl NodeView {
         let now_s = super::clocks::common_unix_ms(self) / 1000;
         let is_missed = |order: &Standing| {
             order.named(name).is_some_and(|night| {
-                now_s < night.cutoff_unix_s + LATEST_JOIN_S && order.is_missed(self, &night, now_s)
+                now_s < night.cutoff_unix_s + LATEST_JOIN_S
+                    && order.is_missed(self, &night, now_s)
+                    && order.opens_for_books()
             })
         };
         if let Some(service) = &self.service
@@ -268,9 +290,13 @@ impl NodeView {
             // Somebody may yet mend it.
             (Some(error), _) => (format!("cannot approve it: {error}"), is_ahead || may_join),
             // The job waits on, so that it files as soon as the banks have approved the night.
-            _ if may_join && order.is_missed(self, &night, now_s) => {
-                (format!("has seen no bank approve it by its cut-off. The night {LATE}"), true)
-            }
+            _ if may_join && order.is_missed(self, &night, now_s) => (
+                format!(
+                    "has seen no bank approve it by its cut-off. The night {}",
+                    order.way_to_open()
+                ),
+                true,
+            ),
             (None, Some(note)) => (format!("has not yet: {note}"), true),
             _ if now_s < night.approval_unix_s => {
                 (format!("approves it at {due} at the earliest, so try again then"), true)

@@ -165,6 +165,7 @@ pub(super) async fn set_schedule(
         "the order for {}, revision {revision}",
         order.timetable.prefix
     ));
+    crate::records::regain_tables(&hub, &order).await;
     crate::records::admit_order(&hub, &order).await?;
     let subject = order.subject();
     let known = at_first.latest(&subject).and_then(|it| super::decisions::listed((&subject, it)));

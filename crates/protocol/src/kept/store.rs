@@ -78,12 +78,12 @@ pub(crate) fn save_shares(disk: &mut dyn Disk, night: &KeptNight, base: BaseId, 
 }
 
 /// For how long this member has counted a night's term, across restarts. A clock that is set back starts anew.
-fn counted_for(disk: &mut dyn Disk, name: &str, unix: Duration) -> Duration {
+fn counted_for(disk: &mut dyn Disk, night: Digest, unix: Duration) -> Duration {
     let (base, now) = (BaseId { epoch: u64::MAX, lot: LotId(u64::MAX) }, unix.as_millis() as u64);
-    match SEEN.salvage(disk, &digest(name)) {
+    match SEEN.salvage(disk, &night) {
         Some((seen, since)) if seen == base && since <= now => Duration::from_millis(now - since),
         _ => {
-            SEEN.put(disk, &digest(name), &(base, now));
+            SEEN.put(disk, &night, &(base, now));
             Duration::ZERO
         }
     }
@@ -119,7 +119,8 @@ pub(crate) fn sweep(disk: &mut dyn Disk, ledger: &Ledger, me: Party) {
             Some(session) => !session.is_sealed(),
             None => !ledger.names.contains(&name),
         };
-        if night.is_none() && NIGHTS.salvage(disk, &entry).is_some_and(is_to_come) {
+        // A name that cannot be read is no sign of an end. It is noted again if the ledger comes to list its night.
+        if night.is_none() && NIGHTS.salvage(disk, &entry).is_none_or(is_to_come) {
             continue;
         }
         let is_live = |lot| {
@@ -161,10 +162,10 @@ pub(crate) fn erase_expired(
         let left = match night.and_then(|night| night.until) {
             Some(until) => Duration::from_secs(until).saturating_sub(unix),
             // This ledger is behind. The term began before the member heard that the epoch had ended.
-            None => NIGHTS.salvage(disk, &entry).map_or(Duration::ZERO, |name| {
+            None => {
                 let term = night.map_or(MAX_KEEP_DAYS * 86_400, |night| night.keeps.seconds);
-                Duration::from_secs(term).saturating_sub(counted_for(disk, &name, unix))
-            }),
+                Duration::from_secs(term).saturating_sub(counted_for(disk, tag, unix))
+            }
         };
         if !left.is_zero() {
             lives.push(left);

@@ -2,11 +2,9 @@
 //!
 //! A record's first new piece erases all its old ones. So where a party has a whole record, it sets the pieces of the
 //! next version aside until it has them all. A bank that loses its disk meanwhile then gets the old version back.
+//! It does the same with all its own records, as one peer that had no old version may hold part of the new.
 
-use super::{
-    piece::{Head, Piece, Spot, Version},
-    store::Store,
-};
+use super::piece::{Head, Piece, Spot, Version};
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Disk, Mendable, Table};
 
@@ -35,8 +33,29 @@ impl Arriving {
         head.is_some_and(|head| head.version >= version)
     }
 
+    /// How many of a bank's pieces are set aside.
+    pub fn count(&self, bank: Digest) -> u64 {
+        self.counts.get(&bank).copied().unwrap_or(0)
+    }
+
+    /// Whether any of this piece's version is.
+    pub fn has_begun(&self, head: &Head) -> bool {
+        self.heads.contains_key(&(head.name.id(), head.version.digest))
+    }
+
+    /// Gives those, and erases them here.
+    pub fn take_version(&mut self, disk: &mut dyn Disk, head: &Head) -> Vec<Piece> {
+        let key = (head.name.id(), head.version.digest);
+        let read = |head: Head| {
+            let piece = ARRIVING.salvage(disk, &(key, head.index.into()));
+            ARRIVING.remove(disk, &(key, head.index.into()));
+            piece
+        };
+        self.take(key).into_iter().filter_map(read).collect()
+    }
+
     /// Sets a piece aside, and says whether its version is then whole.
-    fn add(&mut self, disk: &mut dyn Disk, piece @ Piece { head, .. }: &Piece) -> bool {
+    pub fn add(&mut self, disk: &mut dyn Disk, piece @ Piece { head, .. }: &Piece) -> bool {
         let key = (head.name.id(), head.version.digest);
         ARRIVING.put(disk, &(key, head.index.into()), piece);
         let heads = self.heads.entry(key).or_default();
@@ -54,47 +73,13 @@ impl Arriving {
     }
 
     /// Erases the versions of a record that are older than this piece's.
-    fn drop_before(&mut self, disk: &mut dyn Disk, head: &Head) {
+    pub fn drop_before(&mut self, disk: &mut dyn Disk, head: &Head) {
         let id = head.name.id();
         let all = self.heads.range((id, Digest::default())..).take_while(|(key, _)| key.0 == id);
         let older = all.filter(|(_, heads)| heads.values().all(|it| it.version < head.version));
         for key in Vec::from_iter(older.map(|(key, _)| *key)) {
             self.take(key).iter().for_each(|it| ARRIVING.remove(disk, &(key, it.index.into())));
         }
-    }
-}
-
-impl Store {
-    /// Takes a peer's piece that is news, and is known to be its bank's. It gives the head of each piece that it has
-    /// then tried to [store](Store::put), with whether that found room.
-    pub fn receive(
-        &mut self,
-        disk: &mut dyn Disk,
-        piece: &Piece,
-        piece_bytes: usize,
-    ) -> Vec<(Head, bool)> {
-        let head = piece.head;
-        let key = (head.name.id(), head.version.digest);
-        // They count towards the bank's cap. At that, a new version replaces the old one piece by piece.
-        let count = self.arriving.counts.get(&head.name.bank).map_or(1, |count| count + 1);
-        let has_room = self.has_room_beside(head.name.bank, count * piece_bytes as u64);
-        let is_begun = self.arriving.heads.contains_key(&key);
-        let may_wait = has_room && head.count > 1 && self.has_other_whole(disk, &head);
-        let mut tried = Vec::new();
-        if may_wait || is_begun {
-            if !self.arriving.add(disk, piece) && may_wait {
-                return tried;
-            }
-            for head in self.arriving.take(key) {
-                let key = (key, head.index.into());
-                tried.extend(ARRIVING.salvage(disk, &key).map(|it| (head, self.put(disk, &it))));
-                ARRIVING.remove(disk, &key);
-            }
-        } else {
-            tried.push((head, self.put(disk, piece)));
-        }
-        self.arriving.drop_before(disk, &head);
-        tried
     }
 }
 

@@ -15,7 +15,7 @@
 //! | `content` | What a record holds once it is opened, and the driver's seal |
 //! | `piece`, `signers` | Names, cuts, signs and checks records |
 //! | `store`, `usage`, `room` | Keeps every bank's pieces, up to its caps |
-//! | `arriving` | Keeps a long record's old version until all of the new one is here |
+//! | `arriving`, `receiving` | Keeps a long record's old version until all of the new one is here |
 //! | `wire`, `serve`, `follow`, `comparison` | The exchange |
 //! | `own` | Makes this bank's records, and blanks those that it no longer needs |
 //! | `discards` | Records each discard, and repeats it after a lost disk |
@@ -48,6 +48,7 @@ mod follow;
 mod own;
 mod parting;
 mod piece;
+mod receiving;
 mod results;
 mod room;
 mod serve;

@@ -469,6 +469,11 @@ impl Store {
             == head.count as usize
     }
 
+    /// Whether a piece is of one of this bank's sealed records.
+    pub(super) fn is_own_secret(&self, head: &Head) -> bool {
+        head.name.bank == self.bank && head.is_sealed()
+    }
+
     /// Whether all of another version of this piece's record is here.
     pub(super) fn has_other_whole(&self, disk: &mut dyn Disk, head: &Head) -> bool {
         let (first, bank) = (head.name.spot(0), head.name.bank);

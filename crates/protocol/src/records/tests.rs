@@ -603,3 +603,15 @@ fn pieces_that_wait_for_the_rest_of_their_version_stay_within_the_cap() {
         assert!(disk.keys("record-arriving").len() < 20);
     }
 }
+
+#[test]
+fn a_restored_bank_takes_its_whole_record_after_part_of_a_later_version() {
+    let disk = &mut MemoryDisk::default();
+    let mut store = load(disk, 1 << 20);
+    let [old, torn] = [1, 2].map(|at| record(&bank(0), name(0, 0), at, vec![at as u8; 3 * PIECE]));
+    for piece in torn[..1].iter().chain(&old) {
+        assert!(store.is_news(&piece.head));
+        store.receive(disk, piece, PIECE);
+    }
+    assert_eq!(read(&store, disk, name(0, 0)).unwrap(), vec![1; 3 * PIECE]);
+}
