@@ -10,4 +10,4 @@
 
 **Tests.** `test_only_the_seed_proves_who_wrote_an_anonymous_report`, which fails on 0.6.0.
 
-**Cost.** `mix.encode` returns three tables, and `mix.submit` needs the new program.
+**Cost.** `mix.encode` returns three tables, and `mix.submit` needs the new program. A tester of the fix found that its refusal of the old one named no cause, so it now does.

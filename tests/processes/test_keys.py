@@ -232,6 +232,11 @@ def test_only_the_seed_proves_who_wrote_an_anonymous_report(consortium: Consorti
     nodes = consortium.found()
     source = nodes[0].ok("program", "example", "reports")
     consortium.open("tips", nodes, ["--program", consortium.write("reports.tw", source)])
+    unsalted = consortium.write("unsalted.tw", re.sub(r"(?m)^.*grain.*$", "", source))
+    consortium.open("old", nodes, ["--program", unsalted])
+    with pytest.raises(InvalidError, match="no input `salt`"):
+        mix.submit(Client.from_folder(nodes[0].folder), "old", [], seed=consortium.root / "seed")
+    each(lambda node: node.ok("cancel", "old"), nodes)
     texts, seeds = [["One dealer front-runs the fixing."], [], [], []], []
     for node, own in zip(nodes, texts, strict=True):
         mix.submit(Client.from_folder(node.folder), "tips", own, seed=node.folder / "seed")

@@ -29,9 +29,12 @@ _PRIME = 2**61 - 1
 _WORD_BYTES = 7
 _GRAINS = 3
 _REPLACEMENT = "\N{REPLACEMENT CHARACTER}"
-_TOO_MUCH = {
-    "report": "there are more reports than the program's axis `report` takes",
-    "word": "a report is too long for the program's axis `word`, at seven bytes of UTF-8 a word",
+_CAUSES = {
+    "unknown report;": "there are more reports than the program's axis `report` takes",
+    "unknown word;": "a report is too long for the program's axis `word`, at seven bytes of UTF-8 "
+    "a word",
+    "would be left out": "this night's program has no input `salt`, so a bank's receipt would "
+    "prove which reports it wrote; all banks must approve `reports` as it now ships",
 }
 
 
@@ -54,8 +57,8 @@ def submit(
         return node.submit(session, *tables, revision=revision, timeout=timeout)
     except InvalidError as refusal:
         # The node speaks of the rows of tables that the caller has never seen.
-        for axis, cause in _TOO_MUCH.items():
-            if f"unknown {axis};" in str(refusal):
+        for words, cause in _CAUSES.items():
+            if words in str(refusal):
                 raise InvalidError(cause) from refusal
         raise
 
