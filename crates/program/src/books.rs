@@ -205,3 +205,18 @@ impl Plan {
             .then_some(COPIES_IN_A_DISPERSAL * dispersed + DELTAS_IN_FILING * delta + 2 * fetched)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Job, compile};
+
+    /// Known issue 209. Each liar can keep a repair open, whose lot has more than a book's shares.
+    #[test]
+    #[should_panic(expected = "repairs are not reserved")]
+    fn the_reserve_has_the_repairs_of_short_books() {
+        let source = "axis i = 100_000  input x[i]: field  output all: field = sum(x)".into();
+        let plan = compile(Job { source, ..Job::default() }.into(), 4).unwrap();
+        assert!(!plan.has_long_books());
+        assert!(plan.repairs_disk() >= plan.delta_disk(), "repairs are not reserved");
+    }
+}

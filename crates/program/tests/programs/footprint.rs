@@ -237,6 +237,14 @@ fn a_long_cold_night_among_seven_banks_stays_within_its_reserved_disk() {
     assert!(mib >= 5632, "the reserve is too small: {mib} MiB");
 }
 
+/// Known issue 260. The figure is from `journal/asking-for-disk.md`.
+#[test]
+#[should_panic(expected = "the charge is too small")]
+fn the_charge_of_a_night_holds_one_lot_at_its_worst() {
+    let mib = night(4, 40_000, 0).disk_needs(false).run >> 20;
+    assert!(mib >= 559, "the charge is too small: {mib} MiB");
+}
+
 #[test]
 fn the_summary_of_a_cold_night_adds_up_to_its_estimate() {
     let plan = register_night(100, 40_000, Floor::Above(100_000_000), true);

@@ -259,3 +259,20 @@ fn a_night_of_which_a_small_party_has_nothing_does_not_keep_it_from_the_first() 
     world.play([Step::Crash(set([3]))])?;
     run_to_result(&mut world, 0)
 }
+
+/// Known issue 212. Two of seven die while they correct, and a third has a thin link. Every disk has room to spare.
+#[test]
+#[should_panic(expected = "the correction has no place")]
+fn a_healthy_banks_correction_does_not_wait_for_dead_and_slow_ones() {
+    let mut scenario = correcting(long_night(7, Program { lanes: 1200, ..BOOKS }, 900), 1);
+    scenario.nights[0].banks[0].books[1].0 = seconds(90);
+    scenario.nights[0].banks[1..4].iter_mut().for_each(|bank| bank.books.truncate(1));
+    let mut world = World::new(scenario);
+    world.run_for(seconds(50)).unwrap();
+    world.play([Step::Gag(set([4, 5, 6]), Traffic::Dealings)]).unwrap();
+    world.run_for(seconds(35)).unwrap();
+    assert!((4..7).all(|bank| world.session(0).unwrap().pending_of(bank).is_some()));
+    world.play([Step::Crash(set([5, 6]))]).unwrap();
+    world.run_for(seconds(120)).unwrap();
+    assert!(world.receipted(0, 0) == Some(2), "the correction has no place");
+}
