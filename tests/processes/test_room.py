@@ -171,3 +171,22 @@ def test_a_small_node_outlives_long_terms_in_a_preview_a_night_and_a_result(
         assert refused.returncode == INVALID and "MiB of memory" in refused.stderr, refused
         restart(small, 512)
         small.ready()
+
+
+def test_a_node_that_cannot_afford_a_night_says_so_when_it_is_given_a_book(
+    consortium: Consortium,
+) -> None:
+    *others, small = nodes = consortium.found()
+    consortium.open("approved", nodes)
+    consortium.open("unapproved", others)
+    small.kill()
+    small.configure(memory_mib="600")
+    start([small])
+    assert soon(lambda: small.log.read_text().count("cannot afford a session") >= 2, PATIENCE)
+    for night in ["approved", "unapproved"]:
+
+        def says_why(night: str = night) -> bool:
+            done = small.answer("submit", night, consortium.book("300.00"), "--timeout", 5)
+            return done.returncode == INVALID and "MiB of memory" in done.stderr
+
+        assert soon(says_why, 30)

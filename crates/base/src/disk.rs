@@ -36,6 +36,11 @@ pub trait Disk {
         self.get(key)
     }
 
+    /// The length of a value that can be had again. A disk that has it in its index reads nothing.
+    fn len_of(&mut self, key: &str) -> Option<usize> {
+        self.salvage(key).map(|value| value.len())
+    }
+
     /// Whether [`Disk::salvage`] has had to do without some value since the disk was opened.
     fn has_met_damage(&self) -> bool {
         false

@@ -161,6 +161,11 @@ impl<K: Key, V, D> Table<K, V, D> {
         !self.list::<()>(disk, key).is_empty()
     }
 
+    /// The length of the encoded value at `key`, if possible without reading it.
+    pub fn len_of(&self, disk: &mut dyn Disk, key: &K) -> Option<usize> {
+        disk.len_of(&self.path(key))
+    }
+
     /// Every key, in ascending order.
     pub fn keys(&self, disk: &mut dyn Disk) -> Vec<K> {
         self.list(disk, &())

@@ -36,6 +36,8 @@ pub struct Status {
     pub kept: Vec<KeptStatus>,
     /// The last sessions that had no room to keep what their terms say.
     pub unkept: Vec<String>,
+    /// The open sessions that this party cannot afford, each with what it lacks.
+    pub unaffordable: std::collections::BTreeMap<String, String>,
     /// The room for one more.
     #[serde(skip)]
     pub kept_room: KeptRoom,

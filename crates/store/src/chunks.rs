@@ -72,6 +72,11 @@ impl Chunked {
         from.take_while(move |key| key.starts_with(prefix))
     }
 
+    /// The length of a value that it [has](Self::has).
+    pub fn len(&self, key: &str, plain: &Plain) -> usize {
+        self.lists[key].iter().filter_map(|digest| plain.len(&chunk_key(digest))).sum()
+    }
+
     /// A value that it [has](Self::has). It is broken, and this gives nothing, if `read` lacks one of its chunks.
     pub fn join(
         &mut self,
@@ -80,8 +85,7 @@ impl Chunked {
         read: impl Fn(&mut Plain, &str) -> Result<Option<Bytes>>,
     ) -> Result<Option<Bytes>> {
         let chunks = Vec::from_iter(self.lists[key].iter().map(chunk_key));
-        let mut value =
-            Vec::with_capacity(chunks.iter().filter_map(|chunk| plain.len(chunk)).sum());
+        let mut value = Vec::with_capacity(self.len(key, plain));
         for (chunk, digest) in chunks.iter().zip(&self.lists[key]) {
             let Some(bytes) = read(plain, chunk)? else {
                 self.missing.insert(*digest);

@@ -162,6 +162,12 @@ impl Disk for StoreDisk {
         value
     }
 
+    fn len_of(&mut self, key: &str) -> Option<usize> {
+        self.attempt(|Files { plain, chunked, .. }| {
+            Ok(if chunked.has(key) { Some(chunked.len(key, plain)) } else { plain.len(key) })
+        })
+    }
+
     fn has_met_damage(&self) -> bool {
         self.has_met_damage
     }

@@ -613,3 +613,16 @@ fn a_secret_value_shares_nothing() {
     disk.commit().unwrap();
     assert!(space(folder.path()) > 16 * MIB as u64);
 }
+
+#[test]
+fn the_length_of_a_value_comes_from_the_index() {
+    let folder = tempdir().unwrap();
+    let mut disk = open(&folder).sharing_chunks();
+    disk.put("long", terms("a"));
+    disk.put("short", "short".into());
+    disk.commit().unwrap();
+    // Only a read would meet this.
+    flip(&folder.path().join("engine/0.pack"), 4 * MIB as u64);
+    let lens = ["long", "short", "none"].map(|key| disk.len_of(key));
+    assert_eq!(lens, [Some(terms("a").len()), Some(5), None]);
+}

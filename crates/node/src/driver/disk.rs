@@ -111,6 +111,13 @@ impl<D: Disk> Disk for EngineDisk<D> {
         }
     }
 
+    fn len_of(&mut self, key: &str) -> Option<usize> {
+        match holds(key) && !self.changes.contains_key(key) {
+            true => self.read(|disk| disk.len_of(key)),
+            false => self.salvage(key).map(|value| value.len()),
+        }
+    }
+
     fn keys(&mut self, prefix: &str) -> Vec<String> {
         if prefix.starts_with(KEPT) {
             return self.visit_kept(|disk| disk.keys(prefix));

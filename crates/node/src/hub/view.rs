@@ -370,6 +370,9 @@ impl NodeView {
 
     /// The refusal for a session whose terms this bank has not approved. Its order may be about to.
     pub fn unapproved(&self, name: &str) -> Problem {
+        if let Some(shortfall) = self.engine.unaffordable.get(name) {
+            return Refusal::too_small(name, shortfall).into();
+        }
         let is_lost = self.lost_orders().iter().any(|prefix| date_in(name, prefix).is_some());
         let lost = (is_lost && !self.has_cancelled(name))
             .then(|| ("is not on this disk; run `tidewater recover`".to_owned(), true));

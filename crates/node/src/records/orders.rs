@@ -225,8 +225,12 @@ pub(crate) async fn secure_order(
             Ok(false) | Err(_) => {}
         }
         if start.elapsed() >= wait || hub.has_ended() {
-            let cause = "the order stands, but a quorum has yet to store its record, so a lost disk \
-                         would lose it. This node goes on trying; repeat the request to be sure of it";
+            let mut cause = "the order stands, but a quorum has yet to store its record, so a lost disk \
+                             would lose it. This node goes on trying; repeat the request to be sure of it"
+                .to_owned();
+            if order.deposit().is_some() {
+                cause += ". Members with little spare disk store long tables only once more banks have set them";
+            }
             return Err(Problem::new(Code::Pending, cause));
         }
         sleep(POLL).await;

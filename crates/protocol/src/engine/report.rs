@@ -42,6 +42,11 @@ impl Engine {
             annexes: self.annexes(clock, &outlook),
             kept: tasks.keeping.status(ledger),
             unkept: ledger.kept.denied.iter().cloned().collect(),
+            unaffordable: (ledger.sessions.values())
+                .filter_map(|it| {
+                    Some((it.terms.name.clone(), self.tasks.desk.shortfall(it)?.clone()))
+                })
+                .collect(),
             kept_room: ledger.kept_room(outlook.committee, &self.shared.limits),
             approvals: self.approvals(),
             carried: tasks.desk.carried(ledger),

@@ -24,6 +24,7 @@ pub(crate) mod released;
 mod reviews;
 mod rules;
 mod shape;
+mod shelter;
 pub(crate) mod state;
 mod task;
 mod terms;

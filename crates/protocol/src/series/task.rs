@@ -7,6 +7,7 @@ use super::{
     deposits::Deposit,
     documents::{DOCUMENTS, Document},
     rules::Vote,
+    shelter::Shelter,
     state::{Candidate, Series},
 };
 use crate::{
@@ -37,7 +38,7 @@ const TOO_LARGE: &str = "its night needs more disk or memory than a quorum's nod
 
 pub(crate) struct Editor {
     stored: BTreeSet<Digest>,
-    /// The lengths of those that publications or orders name, once they have been read.
+    /// The lengths of those that publications or orders name, once they have been looked up.
     lengths: BTreeMap<Digest, usize>,
     pursuits: BTreeMap<Digest, Pursuit>,
     /// For each document that it seeks, the peers whose answers were too long for this party's memory.
@@ -58,6 +59,7 @@ pub(crate) struct Editor {
     deposits_rest_until: BTreeMap<String, Duration>,
     /// The searches for deposits, by their numbers.
     deposit_pursuits: BTreeMap<u64, DepositPursuit>,
+    shelter: Shelter,
     /// The host's disk as it was last measured, and what its deposits took beside that.
     disk: Option<(u64, u64)>,
     /// The lengths of the documents that came when the disk had no space for them.
@@ -133,6 +135,7 @@ impl Editor {
             rests_until,
             deposits_rest_until,
             deposit_pursuits,
+            shelter: Shelter::default(),
             disk: None,
             unsaved: BTreeMap::new(),
             told: BTreeSet::new(),
@@ -238,11 +241,11 @@ impl Editor {
         MAX_TABLES.min(self.headroom.longest_document())
     }
 
-    /// The length of a document, if it is stored. It reads each once after a start, and so finds damage.
+    /// The length of a document, if it is stored.
     fn len(&mut self, cx: &mut Cx, digest: Digest) -> Option<usize> {
         if self.stored.contains(&digest) && !self.lengths.contains_key(&digest) {
-            match Document::load(cx.disk, digest) {
-                Some(document) => _ = self.lengths.insert(digest, document.0.len()),
+            match DOCUMENTS.len_of(cx.disk, &digest) {
+                Some(len) => _ = self.lengths.insert(digest, len),
                 None => _ = self.stored.remove(&digest),
             }
         }
@@ -277,6 +280,9 @@ impl Editor {
         let is_lacking = |it: &Arc<Deposit>| !self.stored.contains(&it.digest);
         self.deposit_pursuits.retain(|number, _| deposits.all.get(number).is_some_and(is_lacking));
         self.told.retain(|number| deposits.all.contains_key(number));
+        let sought = |number| deposits.all.get(&number).filter(|it| is_lacking(it));
+        let end = self.shelter.advance(cx.now(), |number| Some(rest(cx, sought(number)?.len)));
+        end.inspect(|end| cx.wake_at(*end));
         self.make_room(cx);
         let beyond = self.beyond_shares(cx, resources);
         let (mut kept, mut awaited_bytes) = (Vec::new(), 0);
@@ -336,11 +342,17 @@ impl Editor {
     }
 
     /// Ends the searches whose unfinished answers do not fit in memory, since liars may never finish theirs. Those for
-    /// deposits that may have no honest holder go first, and of those the oldest. Each then needs another turn.
+    /// deposits that may have no honest holder go first, and of those the oldest that is not [sheltered](Shelter).
     fn make_room(&mut self, cx: &Cx) {
         let (deposits, t) = (&cx.ledger.deposits.all, cx.committee.t());
         let mut ranked = Vec::from_iter(self.deposit_pursuits.iter().map(|(number, it)| {
-            (it.is_awaited, deposits[number].holders.len() > t, it.since, *number)
+            (
+                it.is_awaited,
+                deposits[number].holders.len() > t,
+                self.shelter.has(*number),
+                it.since,
+                *number,
+            )
         }));
         ranked.sort_unstable();
         // Those for the awaited deposits take at most half of this.
@@ -354,6 +366,7 @@ impl Editor {
                 continue;
             }
             self.deposit_pursuits.remove(&number);
+            self.shelter.add(number);
             // A search that began again at once would keep the answers.
             for owner in owners {
                 let until = self.deposits_rest_until.entry(owner.clone()).or_default();
@@ -373,7 +386,7 @@ impl Editor {
         if is_new && self.pursuits.contains_key(&digest) {
             return;
         }
-        if is_new && !is_awaited {
+        if is_new && !is_awaited && !self.shelter.has(number) {
             let rested_at =
                 |owner| self.deposits_rest_until.get(owner).copied().unwrap_or_default();
             let first = deposit.owners.iter().map(|owner| (rested_at(owner), owner)).min();

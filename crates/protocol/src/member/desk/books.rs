@@ -35,6 +35,7 @@ impl Desk {
         }
         let session = cx.ledger.session_named(&name);
         session.inspect(|it| cx.io.rest.wake(it.id));
+        let shortfall = session.and_then(|it| self.shortfall(it)).cloned();
         let terms = self.consent.approvals.get(&name);
         let terms = terms.filter(|terms| session.is_none_or(|session| session.terms == **terms));
         let Some((terms, filings)) = terms.zip(self.filings.get_mut(&name)) else {
@@ -76,6 +77,9 @@ impl Desk {
         }
         if let Some(version) = filings.repeat_when_open(cx, results, &offer)? {
             return Ok(version);
+        }
+        if let Some(cause) = shortfall {
+            return Err(Refusal::too_small(&name, &cause));
         }
         records.admit_book()?;
         filings.file(cx, offer)

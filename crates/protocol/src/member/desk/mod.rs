@@ -184,7 +184,7 @@ impl Desk {
     }
 
     /// What this party lacks for a session, if it is known to lack anything.
-    fn shortfall(&self, session: &Session) -> Option<&String> {
+    pub fn shortfall(&self, session: &Session) -> Option<&String> {
         self.weights.get(&session.id)?.verdict.as_ref()?.as_ref().err()
     }
 

@@ -407,3 +407,33 @@ fn a_member_catches_up_without_a_quorums_deposit_that_is_too_long_for_its_memory
         assert_eq!(editor.is_current(&rig.bench.ledger), !is_sought);
     }
 }
+
+#[test]
+fn liars_that_keep_parking_answers_do_not_end_a_slow_honest_search_again_and_again() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let (mut station, mut editor) = started(&rig, 6);
+    let largest = bytes::Bytes::from(vec![0; MAX_TABLES]);
+    let honest = deposit_largest(&mut rig, 0, 0..1);
+    let of_liars =
+        [4, 5, 4, 5, 4, 5, 4, 5].map(|it| (it, deposit_largest(&mut rig, it, it..it + 1)));
+    let parked =
+        |station: &Station, request| station.io.asking.parked(request).map(|it| it.1 >> 20).sum();
+    // It comes at a tenth of a MiB a second, and is whole once its last part would be next.
+    let is_whole = |_| {
+        station.now += Duration::from_secs(30);
+        turn(&mut station, &rig, &mut editor);
+        for (liar, request) in of_liars
+            .iter()
+            .filter(|it| station.asks(it.1.clone()).contains(it.0))
+            .collect::<Vec<_>>()
+        {
+            station.hear_parts(*liar, request, &largest, 0..255);
+        }
+        let mib: usize = parked(&station, &honest);
+        if station.asks(honest.clone()).contains(0) && mib < 255 {
+            station.hear_parts(0, &honest, &largest, mib..mib + 3);
+        }
+        mib == 255
+    };
+    assert!((0..20_000).any(is_whole));
+}
