@@ -21,6 +21,8 @@ The reserve is in a night's terms, so it cannot change while 0.6.0 shares the ro
 4. **Any other write waits in the store.** It has changed nothing that a commit names, and nothing is released until its commit is durable. So to the protocol it is a slow disk.
 5. **Approval asks for the free space of one lot at its worst,** unless a quorum offers that.
 
+With these, the cold night above ran to its end on disks of just that size, and peaked at 2,851 MiB. Of those, 1,461 were fragments, mostly of spent lots. The warm one peaked at 244 MiB, and at 261 with a bank that died early.
+
 ## Options
 
 | Option | What came of it |

@@ -39,7 +39,7 @@ pub(crate) fn job(hub: &Hub, program: Program, banks: &[String]) -> Result<Arc<J
             let [register, readers] =
                 [register, readers].map(|it| it.map(Source::try_from).transpose());
             let (catalogue, currency) = (catalogue.try_into()?, currency.as_deref());
-            weigh_files(hub, [&catalogue])?;
+            weigh_files(hub.headroom(), [&catalogue])?;
             let job = read_clearing(
                 &catalogue,
                 register?.as_ref(),
@@ -55,7 +55,7 @@ pub(crate) fn job(hub: &Hub, program: Program, banks: &[String]) -> Result<Arc<J
         Program::Custom { source, tables, readers, read } => {
             let tables: Vec<_> =
                 tables.into_iter().map(Source::try_from).collect::<Result<_, _>>()?;
-            weigh_files(hub, &tables)?;
+            weigh_files(hub.headroom(), &tables)?;
             let job = read_job(&Source::try_from(source)?.text()?, banks, &tables)?;
             let job = name_nights(job, read)?;
             program_with_readers(job, readers.map(Source::try_from).transpose()?.as_ref())
@@ -81,7 +81,7 @@ pub(crate) fn job_in(
     if let Program::Custom { source, tables, .. } = &program {
         let tables: Vec<_> =
             tables.iter().cloned().map(Source::try_from).collect::<Result<_, _>>()?;
-        weigh_files(hub, &tables)?;
+        weigh_files(hub.headroom(), &tables)?;
         check_limits_currency(&Source::try_from(source.clone())?.text()?, banks, &tables, series)?;
     }
     let Program::Clearing { currency: currency @ None, .. } = &mut program else {

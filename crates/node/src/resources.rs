@@ -3,12 +3,11 @@
 use crate::{
     Config, Folder,
     api::{Code, Problem},
-    hub::Hub,
 };
 use rustix::process::{Resource, getrlimit};
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 use tidewater_base::Roster;
-use tidewater_protocol::{Heft, Resources, TooHeavy};
+use tidewater_protocol::{Headroom, Heft, Resources, TooHeavy};
 use tidewater_tables::{Extent, MAX_ENTRIES, Source};
 
 /// The node's resources now. What `roster`'s sessions already hold on the disk counts as theirs to use.
@@ -32,13 +31,13 @@ pub(crate) fn memory(config: &Config) -> Resources {
     Resources { memory, host_memory, ..Resources::default() }
 }
 
-/// Refuses files whose tables the node lacks the memory to work on.
+/// Refuses files whose tables there is not the memory to work on.
 pub(crate) fn weigh_files<'a>(
-    hub: &Hub,
+    headroom: Headroom,
     files: impl IntoIterator<Item = &'a Source>,
 ) -> Result<(), Problem> {
     let heft = |Extent { bytes, rows }| Heft::of_text(bytes, rows.min(MAX_ENTRIES));
-    hub.headroom().admit(files.into_iter().map(Source::extent).map(heft).sum()).map_err(too_heavy)
+    headroom.admit(files.into_iter().map(Source::extent).map(heft).sum()).map_err(too_heavy)
 }
 
 /// The refusal of tables that are too heavy for this node.

@@ -336,6 +336,11 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// That of a session for which this party has this [shortfall](Resources::shortfall).
+    pub fn too_small(session: &str, shortfall: &str) -> Self {
+        Self::Invalid(format!("this node cannot run session {session:?}: {shortfall}"))
+    }
+
     pub(crate) fn nothing_to_forget(session: &str) -> Self {
         Self::Conflict(format!(
             "session {session:?} keeps nothing and waits for no reader's part, so that vote would change nothing"

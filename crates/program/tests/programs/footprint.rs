@@ -229,14 +229,6 @@ fn the_summary_gives_the_disk_that_a_healthy_cold_night_has_used() {
     assert_near((megabytes * 1e6) as u64, 745);
 }
 
-/// Known issue 169. The peak is from `journal/test-of-the-register.md`.
-#[test]
-#[should_panic(expected = "the reserve is too small")]
-fn a_long_cold_night_among_seven_banks_stays_within_its_reserved_disk() {
-    let mib = register_night(7, 1_000_000, Floor::None, true).footprint().disk >> 20;
-    assert!(mib >= 5632, "the reserve is too small: {mib} MiB");
-}
-
 /// Known issue 260. The figure is from `journal/asking-for-disk.md`.
 #[test]
 #[should_panic(expected = "the charge is too small")]

@@ -1,6 +1,6 @@
 //! What a party can spare for a session, held against what a plan needs.
 
-use crate::{Headroom, MAX_DOCUMENT, Refusal};
+use crate::{Headroom, MAX_DOCUMENT};
 use std::collections::BTreeSet;
 use tidewater_program::Footprint;
 
@@ -79,13 +79,6 @@ impl Resources {
                 if most > usual { &with_faults } else { "" }
             )
         })
-    }
-}
-
-impl Refusal {
-    /// That of a session for which this party has this [shortfall](Resources::shortfall).
-    pub fn too_small(session: &str, shortfall: &str) -> Self {
-        Self::Invalid(format!("this node cannot run session {session:?}: {shortfall}"))
     }
 }
 
