@@ -1,10 +1,10 @@
 """A night keeps its terms, its tables and its date, whatever the series does afterwards."""
 
 import pytest
-from consortium import CATALOGUE, Consortium, Node, each, start
+from consortium import CATALOGUE, Consortium, Node, each, soon, start
 from expected import expect, known_issue
 from steps import DAY, everyone, program, rows, warnings
-from test_series_terms import CUTOFF, FLOOR, TONIGHT, Series, is_open, scheduled, series
+from test_series_terms import CUTOFF, FLOOR, TONIGHT, Series, is_open, large, scheduled, series
 
 import tidewater
 
@@ -128,3 +128,20 @@ def test_a_series_does_not_wait_for_a_night_that_nobody_has_filed_for(
     each(lambda node: node.ok("approve", "q", *query), series.nodes)
     series.alder.ok("result", "q", "--wait", "--timeout", 90)
     assert "missing-night" in warnings(series.alder, "q")
+
+
+def test_a_new_holiday_ends_no_retries_of_a_night_that_the_nodes_have_refused(
+    series: Series,
+) -> None:
+    series.order(*large(series, 2000), "--currency", "USD")
+    each(lambda node: node.configure(disk_mib="100"), series.nodes)
+    series.become_due()
+    series.until(lambda node: "MiB of disk" in (scheduled(node)["error"] or ""))
+    # This is confirmed behind each bank's word that the night is due.
+    everyone(series.nodes, "token", "new", "marker", "--allow", "read")
+    each(lambda node: node.configure(disk_mib="1000"), series.nodes)
+    # The night is not due by this clock, so the holiday comes before the next try.
+    series.clock.set(CUTOFF - 7000, series.nodes)
+    everyone(series.nodes, "schedule", "holidays", "n", "--add", "2030-12-25")
+    series.clock.set(CUTOFF + 120, series.nodes)
+    assert soon(lambda: is_open(series.alder), 60)

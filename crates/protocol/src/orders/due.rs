@@ -79,8 +79,9 @@ pub(super) fn due_nights(cx: &Cx, view: &OrderView, order: &StandingOrder) -> Ve
 /// Whether this order has tried to approve a night, and its node has refused that, or has dropped the approval.
 pub(super) fn is_owed(status: &Status, order: &StandingOrder, name: &str) -> bool {
     let said = |subject| status.decisions.latest(&subject);
-    let is_own =
-        |due: Decision| !due.ended && due.in_force().is_none_or(|under| under == order.digest());
+    // A node that has just been updated may have said so by the order's digest.
+    let is_of_order = |under| under == order.digest() || under == order.as_set();
+    let is_own = |due: Decision| !due.ended && due.in_force().is_none_or(is_of_order);
     said(Subject::Due(name.into())).is_some_and(is_own)
         && said(Subject::Approval(name.into()))
             .is_none_or(|approval| !approval.ended && approval.in_force().is_none())

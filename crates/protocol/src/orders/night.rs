@@ -247,7 +247,7 @@ impl DueSession {
             if matches!(tried, Err(Stop::Setback(Setback::Invalid(_))))
                 && !matches!(wanted.source, Source::Series(_, Some(_)))
             {
-                drop(self.say_due(status, turn, self.order.digest()));
+                drop(self.say_due(status, turn, self.order.as_set()));
             }
             tried?;
         }

@@ -46,6 +46,11 @@ impl StandingOrder {
         self.named.document
     }
 
+    /// What stands for it in the bank's word that it owes a night. A change of its holidays leaves this alone.
+    pub(super) fn as_set(&self) -> Digest {
+        Digest::of("tidewater 1 order as set", &(self.named.terms.digest, self.set_unix_ms))
+    }
+
     /// What its sessions' names start with.
     pub fn prefix(&self) -> &str {
         &self.calendar.prefix
