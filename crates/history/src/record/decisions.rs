@@ -92,7 +92,11 @@ impl Client<'_> {
             "timetable": {"prefix": "side", "cutoff": cutoff, "lead_minutes": 1},
             "program": {"custom": {"source": {"name": "side.tw", "text": PROGRAM}, "tables": []}},
         });
-        let is_accepted = succeeds(line.send("PUT", "schedule", &order.to_string()))?;
+        let is_accepted = match line.send("PUT", "schedule", &order.to_string()) {
+            // It cannot be compared with the order in force until `recover`. A cleared one is refused for good.
+            Err(error) if code(&error) == "not-yet" && !self.reruns.has_cleared => false,
+            answer => succeeds(answer)?,
+        };
         self.bank.note(Event::OrderReran { is_listed, is_accepted })?;
         self.reruns.orders.insert(occasion);
         Ok(())

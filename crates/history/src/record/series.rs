@@ -30,7 +30,7 @@ impl Client<'_> {
             for order in orders(self.run.plan, series) {
                 match line.send("PUT", "schedule", &order.to_string()) {
                     // If a lost disk had the order, `recover` brings it back.
-                    Err(error) if code(&error) == "taken" => {}
+                    Err(error) if ["not-yet", "taken"].contains(&code(&error)) => {}
                     // A liar gets back the junk records that it has signed, and then doubts its recovery key.
                     Err(error) if code(&error) == "conflict" && is_liar => {}
                     answer => drop(answer?),
