@@ -171,7 +171,11 @@ impl Approve {
         let proposal = self.proposal;
         let by = self.proposed_by.clone();
         let request = TermsRequest { proposal, by, ..TermsRequest::default() };
-        let terms = context.ask(|node| node.terms(&self.session, &request))?;
+        let terms = match self.preview {
+            true => context.ask(|node| node.terms(&self.session, &request)),
+            // It is the first step of a decision, and waits for the node as long.
+            false => self.numbered.decide(context, |node| node.terms(&self.session, &request)),
+        }?;
         Ok((Program::Proposed(terms.preview.proposal), describe_differences(&terms)))
     }
 }

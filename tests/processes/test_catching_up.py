@@ -63,6 +63,7 @@ def test_no_route_and_no_repeat_is_refused_for_good_during_a_restore(
         ordering,
         ["schedule", "holidays", "nightly", "--add", "2099-01-01"],
         ["approve", "open", *timed, "--yes"],
+        ["approve", "theirs", "--proposed-by", "birch", "--yes"],
         ["extend", "open", "--to", utc("%FT%TZ", cutoff + HOUR)],
         ["cutoff", "alone"],
         ["cutoff", "done"],
