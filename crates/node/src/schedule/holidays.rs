@@ -1,24 +1,9 @@
 //! The holidays that each series has had. A publisher's next list may leave out those that have passed, and their
 //! days must not then pass for missing nights.
 
-use crate::{api::Problem, hub::Hub};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
-use tidewater_base::{Disk, Mendable, Table};
+use crate::{api::Problem, hub::Hub, standing::store::SEEN_HOLIDAYS};
+use std::{sync::Arc, time::Duration};
 use tidewater_protocol::{orders::LOOK_BACK_S, series::Day};
-
-/// By prefix.
-type Holidays = BTreeMap<String, BTreeSet<Day>>;
-
-const SEEN: Table<(), Holidays, Mendable> = Table::public("seen-holidays", 1);
-
-/// Those that this disk has seen.
-pub(crate) fn seen_holidays(disk: &mut dyn Disk) -> Holidays {
-    SEEN.salvage(disk, &()).unwrap_or_default()
-}
 
 /// Saves the holidays that each order has now, as far back as a night can be missing. A holiday that is withdrawn
 /// before its day is thus forgotten.
@@ -40,12 +25,11 @@ pub(super) async fn save(hub: &Arc<Hub>) -> Result<(), Problem> {
     all.retain(|_, days| !days.is_empty());
     if all != *before {
         let saved = all.clone();
-        hub.with_archive(move |hub| hub.archive.transact(|disk| SEEN.put(disk, &(), &saved)))
-            .await?;
+        hub.with_archive(move |hub| {
+            hub.archive.transact(|disk| SEEN_HOLIDAYS.put(disk, &(), &saved))
+        })
+        .await?;
         hub.update(|view| Arc::make_mut(&mut view.orders.for_engine).seen_holidays = all);
     }
     Ok(())
 }
-
-#[cfg(test)]
-tidewater_golden::pin!(table(SEEN));

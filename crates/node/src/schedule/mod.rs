@@ -21,7 +21,6 @@ mod summary;
 
 pub(crate) use clocks::agreed_unix_ms;
 pub(crate) use consent::{check_book, check_night};
-pub(crate) use holidays::seen_holidays;
 pub(crate) use host::{OrderFeed, audit};
 pub(crate) use inherited::as_night;
 pub(crate) use lookalikes::check_groups;

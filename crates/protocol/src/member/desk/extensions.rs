@@ -3,20 +3,13 @@
 //! The ledger ties an extension to a proposal. An order that chooses its kept nights again after a switch gives its
 //! night another one. So the node notes each extension of a night that has crossed, and asks for it again.
 
-use super::Desk;
+use super::{Desk, EXTENSIONS};
 use crate::{
     Cutoff, Refusal,
     context::cx::Cx,
     decisions::{Decision, Subject},
 };
-use std::collections::BTreeMap;
-use tidewater_base::{Digest, Mendable, Revision, Table};
-
-/// By the night's name, the proposal that it crossed with and the time that it is extended to.
-pub(super) type Extensions = BTreeMap<String, (Digest, u64)>;
-
-pub(super) const EXTENSIONS: Table<(), Extensions, Mendable> =
-    Table::public("crossed-extensions", 1);
+use tidewater_base::{Digest, Revision};
 
 impl Desk {
     /// Notes the time that a quorum or this bank has asked for, and votes for it once the bank's order has new terms.
@@ -64,6 +57,3 @@ impl Desk {
         cast.inspect(|_| cx.again()).err().is_none_or(|it| !matches!(it, Refusal::Conflict(_)))
     }
 }
-
-#[cfg(test)]
-tidewater_golden::pin!(table(EXTENSIONS));

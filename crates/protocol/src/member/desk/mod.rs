@@ -20,15 +20,18 @@ use crate::{
     Ledger, Refusal, Resources, SessionId, Terms, TooHeavy, context::cx::Cx,
     decisions::OwnDecisions, ledger::Session, results::Results,
 };
-use extensions::{EXTENSIONS, Extensions};
 use latecomers::Latecomers;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Digest, Disk, Revision, Table};
+use tidewater_base::{Digest, Disk, Mendable, Revision, Table};
 use tidewater_program::{Footprint, Plan};
 use times::Times;
 
 const CONSENT: Table<(), Consent> = Table::public("desk", 2);
+const EXTENSIONS: Table<(), Extensions, Mendable> = Table::public("crossed-extensions", 1);
+
+/// By the name of a night that has crossed a switch, its proposal then and the time that it is extended to.
+type Extensions = BTreeMap<String, (Digest, u64)>;
 
 /// The terms that the bank takes books for, until their sessions finish.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -229,4 +232,4 @@ impl Desk {
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(CONSENT));
+tidewater_golden::pin!(table(CONSENT), table(EXTENSIONS));
