@@ -60,7 +60,7 @@ pub fn to_csv(grid: &dyn Grid) -> Vec<u8> {
 /// Puts an apostrophe before whatever a spreadsheet would run as a formula: the label, or a part of
 /// it where the spreadsheet splits at semicolons, tabs or line breaks. Parts that already look guarded get one
 /// more, so that no two labels are written alike.
-fn as_text(label: &str) -> Cow<'_, str> {
+pub(crate) fn as_text(label: &str) -> Cow<'_, str> {
     if !parts(label).any(runs) {
         return label.into();
     }

@@ -3,7 +3,7 @@
 use crate::{
     DecimalMark, Error, Labels, MAX_ENTRIES,
     decimal::{self, Flaw},
-    grid::unguarded,
+    grid::{as_text, unguarded},
     lookalikes::look,
     rounding::Unrounded,
     rows::{Fit, Rows},
@@ -69,8 +69,8 @@ impl Index<'_> {
         if self.labels.get(place).is_none_or(|expected| expected != label) {
             let build = || self.labels.iter().map(String::as_str).zip(0..).collect();
             let places = self.places.get_or_init(build);
-            // A saved table, such as that of `--rejects`, has an apostrophe before `-100bp`.
-            let saved = || label.contains('\'').then(|| places.get(&*unguarded(label)))?;
+            // A saved table, such as `--rejects` or a night's catalogue, has an apostrophe before `-100bp`.
+            let saved = || places.get(&*unguarded(label)).or_else(|| places.get(&*as_text(label)));
             let found = places.get(label).or_else(saved).copied();
             place = found.or_else(|| self.find_composed(label))? as usize;
         }

@@ -269,7 +269,12 @@ fn subtotal_in(
                     let stands_out = counts[label] == 1
                         && counts.len() * 2 <= signs.len() + 1
                         && !is_missing(label)
-                        && block.ids[found[0].at] == Id::Numbered;
+                        && match block.ids[found[0].at] {
+                            Id::Numbered => true,
+                            // Rising numbers may be ids, so all other rows must be of one kind.
+                            Id::Rising => counts.len() == 2 && signs.len() > 4,
+                            _ => false,
+                        };
                     let is_open = is_kind
                         || stands_out
                         || found.iter().all(|own| may_be_total(block.ids[own.at]));

@@ -279,6 +279,8 @@ fn a_label_that_was_saved_with_its_apostrophe_is_read_back() {
     let signed = catalogue("cell,group,limit\n-100bp,g,5\n'=x,g,5\n=x,g,5\n").unwrap();
     let book = file("book", "cell,amount\n'-100bp,1\n'=x,2\n", "unknown set-aside");
     assert_eq!(read_book(&signed, &[], &[book]).unwrap().figures, [100, 200, 0]);
+    let saved = catalogue("cell,group,limit\n'-100bp,g,5\n").unwrap();
+    assert_eq!(totals(&saved, "cell,amount\n-100bp,1\n", "").unwrap().net, "1.00");
 
     let secrets = tidewater_base::Secrets::from_seed([1; 32]);
     let key = tidewater_program::ReaderKey::of(&secrets);

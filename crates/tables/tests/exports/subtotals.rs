@@ -143,6 +143,13 @@ fn ids_do_not_excuse_a_sum_after_every_desk() {
 }
 
 #[test]
+fn a_rising_number_does_not_excuse_the_one_sum_of_another_kind() {
+    let rows = "1001,Deal,1234.56|1002,Deal,789.01|1003,?,2023.57|1004,Deal,4410.17|1005,Deal,3.31";
+    has_totals("line,kind,amount", &rows.replace('?', "Saldo"));
+    reads("line,kind,amount", &rows.replace('?', "Deal"), "8460.62");
+}
+
+#[test]
 fn a_net_with_the_opposite_side_closes_a_position_only_if_it_has_an_id() {
     let read = |id: &str| {
         let rows = format!("Long,T1,1234.56|Long,T2,789.01|Short,{id},2023.57|z:Long,T4,5");
