@@ -84,13 +84,13 @@ def test_each_night_is_judged_on_what_it_reads_and_consent_outlasts_the_disk(
 def test_an_order_of_the_first_build_runs_on_only_if_it_needs_no_consent(
     consortium: Consortium,
 ) -> None:
-    def restart(binary: str) -> None:
-        alder.kill()
-        alder.binary = binary
-        start([alder])
+    def restart(binary: str, node: Node) -> None:
+        node.kill()
+        node.binary = binary
+        start([node])
 
     consortium.binary = FIRST_BUILD
-    alder, *_ = nodes = consortium.found()
+    alder, birch, *_ = nodes = consortium.found()
     source = AMOUNTS + "output o[cell]: decimal(2) = sum(select(index(bank) == 0, amount, 0), bank)"
     cutoff, layout = (
         time.time() + HOUR,
@@ -101,7 +101,7 @@ def test_an_order_of_the_first_build_runs_on_only_if_it_needs_no_consent(
     everyone(nodes, "watch", night := utc("own-%F", cutoff), "--until", "open")
     clearing = open_by_order(consortium, nodes)
 
-    restart("tidewater")
+    restart("tidewater", alder)
     assert OPTION in alder.ok("status") and OPTION in alder.ok("schedule", "show", "own")
     book = consortium.write("book.csv", "cell,amount\na,300.00\n")
     refused = alder.answer("submit", night, book)
@@ -109,11 +109,26 @@ def test_an_order_of_the_first_build_runs_on_only_if_it_needs_no_consent(
     assert alder.json("schedule", "show", "night")["error"] is None
     consortium.file(clearing, [alder])
 
+    # Neither mending the order nor clearing it lets the book in. An approval by hand does.
+    total = [
+        "--program",
+        consortium.write("total.tw", AMOUNTS + "output o: decimal(2) = sum(amount)"),
+    ]
+    mended = [*order("own", cutoff, 120, layout), *total, *picking[-2:]]
+    restart("tidewater", birch)
+    for command in ([*mended, "--revision", 2], ["schedule", "clear", "own", "--revision", 2]):
+        birch.ok(*command)
+        assert OPTION in birch.answer("submit", night, book, "--layout", layout).stderr
+    birch.ok("approve", night, "--proposed-by", "birch", OPTION, "--yes")
+    birch.ok("submit", night, book, "--layout", layout)
+
     assert alder.answer(*picking, OPTION).returncode == REFUSED
     alder.ok(*picking, OPTION, "--revision", 2)
-    restart(FIRST_BUILD)
+    restart(FIRST_BUILD, alder)
     alder.ok("schedule", "holidays", "own", "--add", "2099-01-01")
-    restart("tidewater")
+    restart("tidewater", alder)
+    # The night that is open keeps the consent that it had.
+    alder.ok(*mended, "--revision", 3)
     alder.ok("submit", night, book)
 
 

@@ -7,10 +7,10 @@ use crate::{
     api::{Code, Problem},
     hub::NodeView,
     layouts::is_approved_by_hand,
-    standing::{Consent, Standing},
+    standing::{Consent, Standing, mark_of},
 };
 use std::sync::Arc;
-use tidewater_base::Digest;
+use tidewater_base::{Digest, Revision};
 use tidewater_program::{Job, unaggregated};
 use tidewater_protocol::{
     decisions::{Decision, Subject},
@@ -18,15 +18,10 @@ use tidewater_protocol::{
 };
 
 impl Standing {
-    /// Whether it has consent under the standing terms with this digest.
-    pub fn consents_under(&self, terms: Digest) -> bool {
-        let Consent { own, previous } = self.consent();
-        own && self.named.terms.digest == terms || previous && self.previous == Some(terms)
-    }
-
-    /// Whether it has consent for a night with this job. Any other program than its own is that of its earlier terms.
+    /// Whether it has consent for a night with this job.
     fn consents_to(&self, job: &Job) -> bool {
-        if job.source == self.job.source { self.consent().own } else { self.consent().previous }
+        let Consent { own, earlier } = self.consent();
+        if job.source == self.job.source { own } else { earlier == mark_of(&job.source) }
     }
 
     /// What to say of a night that needs consent which the order lacks.
@@ -66,14 +61,29 @@ pub(crate) fn check_night(
     })
 }
 
-/// Refuses a book for a night that an order has approved without the consent that it needs. One whose order has
-/// been replaced or cleared goes on, as what it had is no longer known.
+/// Refuses a book for a night that an order has approved and that needs consent, unless an order on this disk has that.
+/// The order that approved it may have been replaced or cleared since.
 pub(crate) fn check_book(view: &NodeView, name: &str) -> Result<(), Problem> {
-    let Some((digest, plan)) = view.plans.get(name) else { return Ok(()) };
-    match order_of(view, name).is_some_and(|order| order.job.source == plan.job().source) {
-        true => check_night(view, name, (*digest, plan.job())),
-        false => Ok(()),
+    let approval = view.engine.decisions.latest(&Subject::Approval(name.into()));
+    let is_by_order = approval.is_some_and(|it| it.revision == Revision::BY_ORDER);
+    let Some((_, plan)) = view.plans.get(name).filter(|_| is_by_order) else { return Ok(()) };
+    let has_consent =
+        |it: &Arc<Standing>| is_night_of(name, &it.timetable.prefix) && it.consents_to(plan.job());
+    if view.orders.documents.values().any(has_consent) || plan.unaggregated().is_empty() {
+        return Ok(());
     }
+    let (code, lack) = match view.lost_orders().iter().any(|prefix| is_night_of(name, prefix)) {
+        true => (Code::NotYet, "this disk lacks its order, which `tidewater recover` brings back"),
+        false => (Code::Policy, "no order of this bank has consent to that"),
+    };
+    let bank = view.service()?.bank();
+    Err(Problem::new(
+        code,
+        format_args!(
+            "the outputs of {name} are not known to be aggregated, and {lack}. If they are meant, run \
+             `tidewater approve {name} --proposed-by {bank} --allow-unaggregated`"
+        ),
+    ))
 }
 
 /// The bank's newest order, of the prefix that a night has.

@@ -7,7 +7,7 @@ use crate::{
     api::{Code, Problem},
     hub::NodeView,
     layouts::{self, Age},
-    standing::{Consent, Standing},
+    standing::{Consent, Standing, mark_of},
 };
 use std::sync::Arc;
 use tidewater_base::{Digest, Revision};
@@ -39,11 +39,17 @@ impl Asked {
             .filter(|_| order.timetable.until_agreed);
         order.gives_tables = counts_its_tables(&order, view);
         let order = order.hashed();
-        let had = |terms| present.is_some_and(|it| it.consents_under(terms));
+        let had = present.map(|it| it.consent()).unwrap_or_default();
+        // The consent to the terms that it keeps to must not give way to that of an order which never had a night.
+        let replaced = present.filter(|it| {
+            let is_kept_to = order.previous.is_none_or(|terms| terms == it.named.terms.digest);
+            had.own && it.named.terms != order.named.terms && is_kept_to
+        });
+        let has_same_terms = present.is_some_and(|it| it.named.terms == order.named.terms);
         let consent = Consent {
             // No output of the clearing job needs it.
-            own: self.has_consent && level(&order.job).is_none() || had(order.named.terms.digest),
-            previous: order.previous.is_some_and(had),
+            own: self.has_consent && level(&order.job).is_none() || had.own && has_same_terms,
+            earlier: replaced.map_or(had.earlier, |it| mark_of(&it.job.source)),
         };
         Standing { salt: consent.marking(order.salt), ..order }
     }

@@ -7,7 +7,7 @@ pub(crate) mod former;
 pub(crate) mod publishing;
 pub(crate) mod store;
 
-pub(crate) use consent::Consent;
+pub(crate) use consent::{Consent, mark_of};
 
 use crate::api::{Scheduled, Timetable};
 use serde::{Deserialize, Serialize};
@@ -353,10 +353,9 @@ mod tests {
     #[test]
     fn consent_outlasts_storage_and_amendments_and_a_random_salt_has_none() {
         let order = order("18:00 UTC").unwrap();
-        assert_eq!(order.consent(), Consent::default());
-        assert_eq!(Standing { salt: [7; 32], ..order.clone() }.consent(), Consent::default());
-        for (own, previous) in [(false, false), (true, false), (false, true), (true, true)] {
-            let consent = Consent { own, previous };
+        assert!(!order.consent().own && !Consent::marked_in([7; 32]).own);
+        for own in [false, true] {
+            let consent = Consent { own, earlier: mark_of("# an earlier program") };
             let set = Standing { salt: consent.marking([0; 32]), ..order.clone() };
             let stored = codec::encode(&set.salted(fresh_entropy()));
             let read = codec::decode::<Standing>(&stored).unwrap();

@@ -47,9 +47,12 @@ impl Plan {
         let mut lines = vec![format!("Kept as shares for {period}:")];
         let traced = parse(&self.job().source).ok().and_then(|it| trace(&it, self.job()));
         for (at, (array, keep)) in declared.keeps.iter().zip(&self.circuit().keeps).enumerate() {
-            let is_single = traced.as_ref().is_none_or(|it| it.keeps[at].may_single_out());
+            let is_single = traced.as_ref().is_none_or(|it| it.keeps[at].1.may_single_out());
             let single = if is_single { ": has single banks' figures" } else { "" };
             lines.push(format!("  {}{single} (line {})", self.describe(array), keep.line));
+            if traced.as_ref().is_some_and(|it| it.keeps[at].1.picks_through_peers()) {
+                lines.push(format!("    WARNING: {}", super::verdict::THROUGH_PEERS));
+            }
         }
         let until = until.unwrap_or_else(|| format!("{period} after the night"));
         let quorum = Committee { n: self.banks() }.quorum();

@@ -1,6 +1,6 @@
 //! Who learns each output, whose inputs it comes from, and what that can give away.
 
-use super::verdict::{Judged, judge};
+use super::verdict::{Judged, judge, warnings_of_keeps};
 use crate::keys::LIST_DIGEST;
 use crate::origin::Origin;
 use crate::{Plan, library};
@@ -28,7 +28,8 @@ const TALLY: &str =
 impl Plan {
     /// The warnings of [`Plan::explain`], each with the name of its output.
     pub fn warnings(&self) -> Vec<String> {
-        self.judged().iter().filter(|it| !self.is_explained(it)).flat_map(Judged::named).collect()
+        let outputs = self.judged().into_iter().filter(|it| !self.is_explained(it));
+        outputs.flat_map(|it| it.named()).chain(warnings_of_keeps(self.job())).collect()
     }
 
     /// The names of the outputs that [are not aggregated](super::unaggregated).

@@ -15,7 +15,9 @@ const MOST_COUNTS: usize = 1;
 
 const UNTRACED: &str = "is not known to be aggregated: the program is too long to follow.";
 const PEERS: &str = "hands each bank data of single other banks, which is not aggregated.";
-const STEERED: &str = "is not aggregated: each bank chooses by its own input whose data it gets.";
+const STEERED: &str = "is not aggregated: a bank chooses by its own input whose data it shows.";
+pub(super) const THROUGH_PEERS: &str = "it is not aggregated: it tells banks apart by an input over \
+                                        `peer`, and no query of it will be warned of that.";
 const ROWS: &str = "is not aggregated: it shows everyone data of each single bank.";
 const ONE_BANK: &str = "is not aggregated: it gives away data of that one bank.";
 const BY_NAME: &str = "is not aggregated: the program, its tables or a kept night tell the banks \
@@ -37,12 +39,24 @@ const ONE_FILER: &str = "may hold where only one filer has a figure, and the out
 /// no tables, and none change the answer. The nights that it reads can.
 pub fn unaggregated(job: &Job) -> Vec<String> {
     let exposed = judge(job, []).into_iter().filter(Judged::needs_consent);
-    exposed.map(|it| it.output.array.name).collect()
+    exposed.map(|it| it.output.array.name).chain(unmarked_keeps(job)).collect()
+}
+
+/// The arrays that a job keeps and that tell banks apart in a way that their description cannot say. Their night needs
+/// the consent that their queries will not.
+fn unmarked_keeps(job: &Job) -> impl Iterator<Item = String> {
+    let traced = parse(&job.source).ok().and_then(|statements| trace(&statements, job));
+    let keeps = traced.unwrap_or_default().keeps.into_iter();
+    keeps.filter(|(_, value)| value.picks_through_peers()).map(|(name, _)| name)
+}
+
+pub(super) fn warnings_of_keeps(job: &Job) -> impl Iterator<Item = String> {
+    unmarked_keeps(job).map(|name| format!("keep {name}: {THROUGH_PEERS}"))
 }
 
 /// The [warnings](crate::Plan::warnings) that a job's text gives by itself.
 pub fn warnings_without_tables(job: &Job) -> Vec<String> {
-    judge(job, []).iter().flat_map(Judged::named).collect()
+    judge(job, []).iter().flat_map(Judged::named).chain(warnings_of_keeps(job)).collect()
 }
 
 /// An output, and what it is made from.
@@ -67,20 +81,35 @@ pub(super) fn judge(job: &Job, compiled: impl IntoIterator<Item = Shown>) -> Vec
         let found = traced.outputs.get(&output.array.name).copied();
         let is_traced = found.is_some() || output.array.name == LIST_DIGEST;
         let ((value, condition), compiled) = (found.unwrap_or_default(), compiled.next());
-        let is_single = output.array.axes.len() == usize::from(output.private);
-        let is_alike = !(value.has_positions || value.by_name || value.kept || value.counts_steps);
+        let is_alike = is_single_and_alike(&output, value) && !value.steered;
         let is_small = compiled.is_some_and(|shown| shown.value.grain != Grain::Amount);
-        let is_tally = value.picks && is_single && is_alike && is_small;
+        let is_tally = value.picks && is_alike && is_small;
         Judged { output, value, condition, is_traced, compiled, is_tally }
     };
     let mut all =
         Vec::from_iter(declared.outputs.into_iter().chain(declared.reader_outputs).map(judged));
+    // The banks' inputs over `peer` may sway a few counts or flags, as they do in any network of debts.
+    let mut swayed = Vec::new();
+    for Judged { output, value, condition, .. } in &mut all {
+        let is_spared =
+            |it: &&mut Lineage| it.swayed && it.is_small && is_single_and_alike(output, **it);
+        swayed.extend(condition.iter_mut().chain([value]).filter(is_spared));
+    }
+    if swayed.len() <= MOST_TALLIES {
+        swayed.into_iter().for_each(|it| it.swayed = false);
+    }
     let tallies = Vec::from_iter(all.iter_mut().filter(|it| it.is_tally));
     let counts = tallies.iter().filter(|it| it.origins()[0].grain == Grain::Count).count();
     if tallies.len() > MOST_TALLIES || counts > MOST_COUNTS {
         tallies.into_iter().for_each(|it| it.is_tally = false);
     }
     all
+}
+
+/// Whether each who learns an output gets one entry of this value, which treats all banks and positions alike.
+fn is_single_and_alike(output: &OutputDeclaration, value: Lineage) -> bool {
+    output.array.axes.len() == usize::from(output.private)
+        && !(value.has_positions || value.by_name || value.kept || value.counts_steps)
 }
 
 impl Judged {
@@ -151,7 +180,7 @@ fn exposure(value: Lineage, private: bool) -> Option<&'static str> {
         (private && value.shows_peers(), PEERS),
         (!private && value.goes_by_banks(), ROWS),
         (value.by_name, BY_NAME),
-        (value.is_steered(), STEERED),
+        (value.steered || value.swayed, STEERED),
         (value.picks && value.counts_steps, STEPS),
     ];
     causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause))

@@ -13,6 +13,8 @@ use crate::origin::Origin;
 const BANK: usize = 0;
 const PEER: usize = 1;
 const FILER: usize = 2;
+/// The next axis, in a program that reads.
+const NIGHT: usize = PEER + 1;
 /// Among [bins](Lineage::bins), the positions of `bank` or `peer` where the program numbers them.
 const MEMBER_BINS: u64 = 1;
 
@@ -30,12 +32,19 @@ pub(crate) struct Lineage {
     pub picks: bool,
     /// Whether it did so by anything but their figures.
     pub by_name: bool,
+    /// Whether it did so by a bank's input over `peer`, and by a total of such inputs.
+    pub steered: bool,
+    pub swayed: bool,
+    /// Whether it depends on an input over `peer` at all.
+    has_peer_input: bool,
+    /// Whether it is a flag, or a count of flags.
+    pub is_small: bool,
     /// The axes along which each combined figure was only repeated, and then bent, as into the bins of a histogram.
     bins: u64,
     /// The axes along which it was compared in that way, and whether such flags were then added up.
     steps: u64,
     pub counts_steps: bool,
-    /// Whether a table, an index or a bank's choice tells the positions of any axis apart.
+    /// Whether a table or an index tells the positions of any axis apart.
     pub has_positions: bool,
     /// Whether a combined value was then compared with something.
     pub compared: bool,
@@ -57,12 +66,15 @@ struct Strand {
     named: bool,
     /// Whether anything but their holders' own figures does, such as that, or a rank.
     uneven: bool,
-    /// Whether `uneven`, `named` and `asked` act on the figures, other than by being added to them.
+    /// Whether `uneven`, `named`, `asked` and `heard` act on the figures, other than by being added to them.
     weighted: bool,
     weighted_by_name: bool,
     chosen: bool,
-    /// Whether the holder has itself chosen which of its peers' figures are in its entries.
-    steered: bool,
+    voted: bool,
+    /// Whether its own figures are of this session, of a kept night, and of a kept night that no axis tells any more.
+    is_filed: bool,
+    is_kept: bool,
+    has_lost_night: bool,
     /// The other axes along which the holder's own figures vary, and those that are their [bins](Lineage::bins).
     varies: u64,
     bins: u64,
@@ -87,7 +99,10 @@ impl Strand {
             weighted: self.weighted || other.weighted,
             weighted_by_name: self.weighted_by_name || other.weighted_by_name,
             chosen: self.chosen || other.chosen,
-            steered: self.steered || other.steered,
+            voted: self.voted || other.voted,
+            is_filed: self.is_filed || other.is_filed,
+            is_kept: self.is_kept || other.is_kept,
+            has_lost_night: self.has_lost_night || other.has_lost_night,
             varies: self.varies | other.varies,
             bins: self.bins | other.bins,
         }
@@ -106,7 +121,7 @@ impl Lineage {
 
     /// Whether an entry may be one bank's figure, however many hold one.
     pub fn may_single_out(self) -> bool {
-        self.goes_by_banks() || self.picks || self.by_name || self.is_histogram()
+        self.goes_by_banks() || self.picks || self.by_name || self.steered || self.is_histogram()
     }
 
     /// Whether its entries have single banks' own figures, along `bank` and along `peer`.
@@ -119,9 +134,11 @@ impl Lineage {
         self.along[PEER].own || self.along[PEER].heard
     }
 
-    /// Whether each bank chooses whose figures its row has.
-    pub fn is_steered(self) -> bool {
-        self.along[BANK].steered
+    /// Whether it tells banks apart by way of an input over `peer`, which a kept night's description does not record.
+    pub fn picks_through_peers(self) -> bool {
+        let picks = |it: &Strand| it.weighted_by_name || it.chosen || it.voted;
+        let has_picked = self.by_name || self.steered || self.swayed;
+        self.has_peer_input && (has_picked || self.along.iter().any(picks))
     }
 
     /// Whether it combines figures that were each set against a range of values.
@@ -143,9 +160,11 @@ impl Lineage {
     /// An input of each bank or each filer.
     fn input(author: usize, axes: &[usize]) -> Self {
         let mut input = Self { axes: bits(axes), ..Self::default() };
-        input.along[author] = Strand { own: true, varies: input.axes, ..Strand::default() };
+        input.along[author] =
+            Strand { own: true, is_filed: true, varies: input.axes, ..Strand::default() };
         for axis in [BANK, PEER].into_iter().filter(|axis| axes.contains(axis)) {
             let asked = author == BANK;
+            input.has_peer_input = true;
             input.along[axis] = Strand { asked, heard: !asked, uneven: true, ..Strand::default() };
         }
         input
@@ -173,6 +192,7 @@ impl Lineage {
                 named,
                 uneven: named,
                 weighted_by_name: heard,
+                is_kept: true,
                 varies: kept.axes & !origin.spread,
                 ..Strand::default()
             };
@@ -189,6 +209,10 @@ impl Lineage {
             filers: self.filers || other.filers,
             picks: self.picks || other.picks,
             by_name: self.by_name || other.by_name,
+            steered: self.steered || other.steered,
+            swayed: self.swayed || other.swayed,
+            has_peer_input: self.has_peer_input || other.has_peer_input,
+            is_small: self.is_small && other.is_small,
             bins: self.bins | other.bins,
             steps: self.steps | other.steps,
             counts_steps: self.counts_steps || other.counts_steps,
@@ -209,7 +233,7 @@ impl Lineage {
             strand.weighted |= either(|a, b| a.uneven && b.own);
             strand.weighted_by_name |= either(|a, b| a.named && b.has_figures());
             strand.chosen |= either(|a, b| a.asked && (b.own || b.heard));
-            product.has_positions |= strand.chosen;
+            strand.voted |= either(|a, b| a.heard && b.own);
             if a.own && b.own {
                 strand.bins |= product.axes & !strand.varies;
             }
@@ -251,14 +275,14 @@ impl Lineage {
         let across = &mut self.along[1 - axis];
         if gone.own || gone.heard {
             self.by_name |= gone.weighted_by_name;
-            across.steered |= gone.chosen;
+            self.steered |= gone.chosen;
+            self.swayed |= gone.voted;
         } else {
             // So far the row has only what its own bank has filed.
             across.weighted_by_name |= gone.weighted_by_name;
         }
         if gone.own {
             across.heard |= std::mem::take(&mut across.asked);
-            across.chosen = false;
             self.pooled = true;
             self.picks |= gone.weighted;
             self.bins |= gone.bins;
@@ -302,7 +326,7 @@ impl Lineage {
     fn labelled(self, axes: u64) -> Self {
         match self.axes & axes {
             only if only.is_power_of_two() => self.renamed(only, 0),
-            several => Self { axes: self.axes & !several, ..self },
+            several => Self { axes: self.axes & !several, ..self.leaving(several) },
         }
     }
 
@@ -316,8 +340,17 @@ impl Lineage {
         mapped
     }
 
+    /// With its entries moved along these axes.
+    fn leaving(mut self, axes: u64) -> Self {
+        if axes & Origin::bit(NIGHT) != 0 {
+            self.along.iter_mut().for_each(|strand| strand.has_lost_night |= strand.is_kept);
+        }
+        self
+    }
+
     /// With the axes `from` replaced by `to`, wherever it has them.
     fn renamed(mut self, from: u64, to: u64) -> Self {
+        self = self.leaving(from);
         let of_strands = self.along.iter_mut().flat_map(|it| [&mut it.varies, &mut it.bins]);
         for axes in of_strands.chain([&mut self.axes, &mut self.bins, &mut self.steps]) {
             if *axes & from != 0 {

@@ -20,8 +20,8 @@ const MAX_WORK: usize = 16 * MAX_OPERATIONS;
 pub(crate) struct Traced {
     /// The value and any condition of each output, by its name.
     pub outputs: BTreeMap<String, (Lineage, Option<Lineage>)>,
-    /// In the order of the source.
-    pub keeps: Vec<Lineage>,
+    /// With their names, in the order of the source.
+    pub keeps: Vec<(String, Lineage)>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,6 +38,8 @@ enum Binding<'a> {
 struct Tracer<'a> {
     job: &'a Job,
     has_filers: bool,
+    /// How many nights it reads.
+    nights: usize,
     names: Scope<'a, Binding<'a>>,
     axes: usize,
     /// The axes that have labels, as bits. `bank` and `peer` have none.
@@ -55,6 +57,7 @@ pub(crate) fn trace(statements: &[Statement], job: &Job) -> Option<Traced> {
     let mut tracer = Tracer {
         job,
         has_filers: !declared.filer_inputs.is_empty(),
+        nights: Read::all_of(job).len().max(Last::of(job).map_or(0, |last| last.count)),
         names: Scope::default(),
         axes: 0,
         labelled: 0,
@@ -87,9 +90,7 @@ impl<'a> Tracer<'a> {
         if !declared.kept.is_empty() {
             // A bank that did not count has only zeros, so those flags tell no banks apart, unless the program
             // has figures of another session to set them against.
-            let to_read = Last::of(self.job).map_or(0, |last| last.count);
-            let nights = Read::all_of(self.job).len().max(to_read);
-            if nights != 1 || !declared.is_query() {
+            if self.nights != 1 || !declared.is_query() {
                 counted.along[BANK] = Strand::named();
             }
             let axes = Origin::bit(self.axes);
@@ -184,7 +185,9 @@ impl<'a> Tracer<'a> {
             }
             StatementKind::Repeat(_, body) => self.repeat(body),
             StatementKind::Keep(keep) => {
-                self.expression(&keep.value).map(|value| self.traced.keeps.push(value))
+                let value = self.expression(&keep.value)?;
+                self.traced.keeps.push((keep.array.name.clone(), value));
+                Some(())
             }
             StatementKind::Output(output) => {
                 let value = self.expression(&output.value)?;
@@ -249,9 +252,10 @@ impl<'a> Tracer<'a> {
             ExpressionKind::Binary(operator, pair) => {
                 let (a, b) = (this.expression(&pair[0])?, this.expression(&pair[1])?);
                 Some(match operator {
-                    Operator::Add | Operator::Subtract => a.plus(b),
-                    Operator::Multiply | Operator::And => a.times(b),
-                    _ => a.plus(b).compared(),
+                    Operator::Add | Operator::Subtract => Lineage { is_small: false, ..a.plus(b) },
+                    Operator::Multiply => a.times(b),
+                    Operator::And => Lineage { is_small: true, ..a.times(b) },
+                    _ => Lineage { is_small: true, ..a.plus(b).compared() },
                 })
             }
             ExpressionKind::Subscript(pair) => {
@@ -269,7 +273,10 @@ impl<'a> Tracer<'a> {
                 Some(&Binding::Function(function, horizon)) => {
                     this.apply(function, horizon, arguments)
                 }
-                _ => this.call(name, arguments),
+                _ => this.call(name, arguments).map(|value| {
+                    let is_small = value.is_small && ["sum", "swap"].contains(&&**name);
+                    Lineage { is_small, ..value }
+                }),
             },
         })
     }
@@ -313,10 +320,16 @@ impl<'a> Tracer<'a> {
                 self.sum(product, over)?
             }
             ("abs" | "sqrt" | "significant", _) => value.bent(),
-            ("min" | "max" | "median", [_]) if second.is_some() => value.ordered(second?),
+            ("min" | "max" | "median", [_]) if second.is_some() => {
+                self.among(value, second?).ordered(second?)
+            }
             ("min" | "max" | "divide", [other, ..]) => value.plus(self.expression(other)?).bent(),
-            ("nth" | "top", [_, k]) => value.plus(self.expression(k)?).ordered(second?),
-            ("rank", [_]) => value.plus(value.flagged().without(second?)).compared(),
+            ("nth" | "top", [_, k]) => {
+                self.among(value, second?).plus(self.expression(k)?).ordered(second?)
+            }
+            ("rank", [_]) => {
+                value.plus(self.among(value, second?).flagged().without(second?)).compared()
+            }
             ("select", [yes, no]) => value.times(self.expression(yes)?.plus(self.expression(no)?)),
             ("cumsum", [_]) => value.plus(value.mapped(second?, second?)),
             ("rename", [_, _]) => value.mapped(second?, third?),
@@ -330,6 +343,14 @@ impl<'a> Tracer<'a> {
             }
             _ => return None,
         })
+    }
+
+    /// The entries that take part in an order along an axis. Along `bank`, that leaves out a bank that did not count,
+    /// which tells it apart if it did count in the session that some of these figures are from.
+    fn among(&self, value: Lineage, axis: usize) -> Lineage {
+        let rows = value.along[BANK];
+        let is_mixed = rows.is_kept && rows.is_filed || rows.has_lost_night && self.nights != 1;
+        if axis == BANK && is_mixed { value.times(Lineage::table(&[BANK])) } else { value }
     }
 
     /// The sum along an axis, or into the groups of a map.

@@ -2,6 +2,7 @@
 
 use crate::clearing::Night;
 use crate::harness::{job, plan};
+use tidewater_program::kept::Last;
 use tidewater_program::library::{Disclosure, EXAMPLES, QUERIES};
 use tidewater_program::{Plan, unaggregated, with_sample_tables};
 
@@ -23,6 +24,7 @@ fn plan_of(outputs: &str) -> Plan {
 #[test]
 fn an_output_that_is_not_aggregated_is_flagged() {
     const PER_BANK: &str = "WARNING: it is not aggregated: it shows everyone";
+    const CHOSEN: &str = "a bank chooses by its own input";
     const NAMED: &str = "WARNING: it is not aggregated: the program, its tables";
     const PICKED: &str = "WARNING: it may not be aggregated";
     for (output, told) in [
@@ -34,7 +36,11 @@ fn an_output_that_is_not_aggregated_is_flagged() {
         ("output o: integer = sum(x) - sum(x * (index(bank) != 3))", NAMED),
         ("output o: integer = sum(select(index(bank) == 3, x, 0))", NAMED),
         ("output o: integer = sum(max(x - 1000 * index(bank), 0))", NAMED),
-        ("output o: integer = sum(x * swap(sum(choice, bank)))", PICKED),
+        ("output o: integer = sum(x * swap(sum(choice, bank)))", CHOSEN),
+        ("output o: integer = sum(swap(x) * choice)", CHOSEN),
+        ("output o: integer = sum(swap(x) * choice, bank, peer)", CHOSEN),
+        ("output o: integer = sum(x * (sum(swap(choice), peer) > 0))", CHOSEN),
+        ("private output o[bank]: integer = sum(swap(x) * sum(choice, bank), peer) + x", CHOSEN),
         ("output o: integer = sum(x * (sum(swap(x) > x, peer) == 0))", PICKED),
         ("output o: integer = x[bank = 2]", "only the bank whose index is 2."),
         ("output o: integer = max(x, bank)", PICKED),
@@ -42,10 +48,7 @@ fn an_output_that_is_not_aggregated_is_flagged() {
         ("axis wide = 7  output o[wide]: integer = spread(x, wide)", NAMED),
         ("output o[bank]: integer = counted when x > 500", "its condition is not aggregated"),
         ("private output o[bank, peer]: integer = swap(x) + 0 * x", "data of single other banks"),
-        (
-            "private output o[bank]: integer = sum(swap(x) * choice, peer)",
-            "chooses by its own input",
-        ),
+        ("private output o[bank]: integer = sum(swap(x) * choice, peer)", CHOSEN),
         ("output o[peer]: integer = sum(choice, bank)", PER_BANK),
         ("output o: integer = sum(choice[peer = 2], bank)", NAMED),
         ("output o[bank]: integer = w + 0 * x", PER_BANK),
@@ -109,7 +112,7 @@ fn one_count_or_flag_that_treats_all_banks_alike_is_not_flagged() {
         assert!(summary.contains("one count or flag") && !summary.contains("WARNING"), "{summary}");
     }
     for output in [
-        "output o: integer = sum(hurt * x, bank)",
+        "output o: integer = sum((rank(x, bank) == 1) * x, bank)",
         "axis bin = 999  output o[bin]: integer = max(x, bank) > index(bin)",
         "axis bin = 999  output o: integer = sum(max(x, bank) > index(bin), bin)",
     ] {
@@ -119,6 +122,7 @@ fn one_count_or_flag_that_treats_all_banks_alike_is_not_flagged() {
         );
     }
     for output in [
+        "output o: integer = sum(hurt * x, bank)",
         "output o: integer = sum(hurt and index(bank) < 2, bank)",
         "output o: integer = sum(hurt and w > 0, bank)",
         "output o: integer = sum(hurt, half)[k = 0]",
@@ -154,6 +158,47 @@ fn counts_and_flags_that_could_spell_a_figure_out_are_flagged() {
 fn only_three_shipped_programs_need_consent() {
     let all = EXAMPLES.iter().chain(&QUERIES).filter(|it| !unaggregated(&job(it.1)).is_empty());
     assert_eq!(Vec::from_iter(all.map(|it| it.0)), ["auction", "netting", "settle"]);
+}
+
+#[test]
+fn an_order_among_the_banks_needs_consent_if_it_leaves_out_who_missed_another_session() {
+    let needs_consent = |count, lines: &str| {
+        let mut job =
+            job(&format!("kept y[night, bank]: integer  let first = y[night = 0]  {lines}"));
+        Last { count, series: "n".into() }.put(&mut job);
+        !unaggregated(&job).is_empty()
+    };
+    let input = "input x: integer in 0 .. 9";
+    for (count, lines, is_needed) in [
+        (2, "output o: integer = top(first, bank, n)", true),
+        (2, "output o[night]: integer = max(first + 0 * y, bank)", true),
+        (2, "private output o[bank]: integer = rank(sum(y, night), bank)", true),
+        (1, &format!("{input}  output o: integer = median(first + 0 * x, bank)"), true),
+        (2, "output o[night]: integer = max(y, bank)", false),
+        (2, "output o: integer = sum(first)", false),
+        (1, "output o: integer = max(first, bank)", false),
+        (1, &format!("{input}  output o: integer = max(first, bank) - max(x, bank)"), false),
+    ] {
+        assert_eq!(needs_consent(count, lines), is_needed, "{lines}");
+    }
+}
+
+#[test]
+fn a_night_needs_consent_to_keep_what_names_a_peer() {
+    let keeping =
+        |kept| plan_of(&format!("keep for 1 day  keep y{kept}  output o: integer = sum(x)"));
+    for kept in [
+        ": integer = sum(x * (choice[peer = 2] == 0))",
+        "[bank]: integer = x * (choice[peer = 2] == 0)",
+        "[k]: integer = spread(sum(choice, bank), k)",
+    ] {
+        let plan = keeping(kept);
+        assert_eq!(plan.unaggregated(), ["y"], "{kept}");
+        assert!(plan.warnings()[0].starts_with("keep y") && plan.explain().contains("WARNING"));
+    }
+    for kept in ["[bank, peer]: integer = choice", ": integer = x[bank = 2]"] {
+        assert_eq!(keeping(kept).unaggregated(), [""; 0], "{kept}");
+    }
 }
 
 #[test]
