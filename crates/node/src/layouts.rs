@@ -172,7 +172,8 @@ fn prefix_of(view: &NodeView, session: &str) -> Option<String> {
 pub(crate) fn for_night(view: &NodeView, order: &Standing, session: &str) -> Option<String> {
     let plan = view.plans.get(session).map(|(_, plan)| plan);
     let is_unfit = |text: &&str| plan.is_some_and(|it| !fits(text, it.declarations()));
-    let kept = plan.and_then(|it| order.layout_until_agreed(view, it.job()));
+    let in_force = view.series(&order.timetable.prefix).map(|it| it.terms.digest);
+    let kept = plan.and_then(|it| order.layout_until_agreed(it.job(), in_force));
     kept.or_else(|| order.layouts().min_by_key(is_unfit).map(Into::into))
 }
 

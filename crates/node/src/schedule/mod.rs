@@ -13,6 +13,7 @@ mod inherited;
 mod keeping;
 mod lookalikes;
 mod orders;
+mod replacing;
 mod request;
 mod resolved;
 mod sources;

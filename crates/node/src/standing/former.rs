@@ -4,24 +4,12 @@
 //! book may have been read with another layout has to outlast the disk. The order does, since a bank can read no
 //! book without it. The note is the last entry of its text of layouts, which no version takes for a layout.
 
-use super::{BETWEEN_LAYOUTS, Standing};
-use crate::{
-    hub::NodeView,
-    layouts::{document, for_night, is_approved_by_hand},
-};
+use super::{BETWEEN_LAYOUTS, NOTE, Standing};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Revision};
 use tidewater_program::{Job, kept::unbound};
-use tidewater_protocol::{
-    Phase,
-    decisions::{Decision, Subject, Value},
-    orders::{LOOK_BACK_S, date_in},
-    series::split,
-};
-
-/// What the note starts with. No layout has this character.
-pub(super) const NOTE: &str = "\0";
+use tidewater_protocol::{decisions::Decision, series::split};
 
 /// A layout that a book may have been read with.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,7 +86,33 @@ impl FormerLayouts {
         self.replaced.iter().any(|it| it.layout == *layout && it.nights.get(night) == Some(&0))
     }
 
-    fn add(&mut self, layout: FormerLayout, night: String, last: u64) {
+    /// The note that a new order starts from, in place of the `earlier`. It forgets all nights but these.
+    pub fn passed_on(
+        mut self,
+        (new, revision): (&Standing, Revision),
+        earlier: Option<&Standing>,
+        nights: &BTreeSet<String>,
+    ) -> Self {
+        self.replaced.retain_mut(|it| {
+            it.nights.retain(|night, _| nights.contains(night));
+            !it.nights.is_empty()
+        });
+        let until_agreed = earlier.and_then(|it| new.until_agreed(it));
+        Self {
+            revision,
+            since_unix_ms: self.since_unix_ms.min(new.set_unix_ms),
+            until_agreed,
+            ..self
+        }
+    }
+
+    /// Takes note that the bank has taken back every book of a night.
+    pub fn take_back(&mut self, night: &str) {
+        self.replaced.iter_mut().flat_map(|it| it.nights.get_mut(night)).for_each(|last| *last = 0);
+    }
+
+    /// Takes note that a layout may have read a night's books up to the `last` revision.
+    pub fn add(&mut self, layout: FormerLayout, night: String, last: u64) {
         match self.replaced.iter_mut().find(|it| it.layout == layout) {
             Some(known) => {
                 let highest = known.nights.entry(night).or_default();
@@ -115,13 +129,14 @@ impl Standing {
         serde_json::from_str(entries.find_map(|entry| entry.strip_prefix(NOTE))?).ok()
     }
 
-    /// The layout that it keeps for a night with this job, if that is under the terms before its own.
-    pub fn layout_until_agreed(&self, view: &NodeView, night: &Job) -> Option<String> {
+    /// The layout that it keeps for a night with this job, if that is under the terms before its own. It is given
+    /// the digest of those in force.
+    pub fn layout_until_agreed(&self, night: &Job, in_force: Option<Digest>) -> Option<String> {
         let old = self.note()?.until_agreed.filter(|_| self.timetable.until_agreed)?;
         let has_publisher = self.named.terms.publisher.is_some();
         // A job shows neither who publishes nor whether its nights are cold.
         let is_new = common_part(night, has_publisher) == common_part(&self.job, has_publisher)
-            && view.series(&self.timetable.prefix).is_none_or(|it| it.terms.digest != old.terms);
+            && in_force != Some(old.terms);
         (!is_new && common_part(night, old.has_publisher) == old.common).then_some(old.layout)
     }
 
@@ -137,81 +152,12 @@ impl Standing {
         Some(UntilAgreed { terms, has_publisher, common, layout })
     }
 
-    /// The same order, with the note on the layout that it replaces now under this revision.
-    pub fn noting_former_layouts(
-        mut self,
-        revision: Revision,
-        view: &NodeView,
-        now_ms: u64,
-    ) -> Self {
-        let prefix = &self.timetable.prefix;
-        let decision = view.decision_on(prefix).filter(|it| it.has_stood());
-        let earlier = decision.and_then(|it| document(view, it)).map(|it| &**it);
-        // The timetable also names the nights that only a lost disk has approved.
-        let timetable = earlier.or(decision.filter(|it| !it.ended).map(|_| &self));
-        let nights = nights_not_over(view, prefix, timetable, now_ms);
-
-        let first = Decision::start(revision, Value::Nothing);
-        let mut note =
-            FormerLayouts { revision, ..FormerLayouts::of(decision.unwrap_or(first), earlier) };
-        note.until_agreed = earlier.and_then(|it| self.until_agreed(it));
-        note.since_unix_ms = note.since_unix_ms.min(now_ms);
-        note.replaced.retain_mut(|it| {
-            it.nights.retain(|night, _| nights.contains(night));
-            !it.nights.is_empty()
-        });
-        // A node cannot tell a restore from a restart. It knows every book only since its own start.
-        let uptime_ms = view.started.map_or(0, |start| start.elapsed().as_millis() as u64);
-        let start_ms = now_ms.saturating_sub(uptime_ms);
-        for night in nights {
-            let is_unseen = earlier.is_none_or(|order| {
-                let began_s = order.named(&night).filter(|_| !is_approved_by_hand(view, &night));
-                let began_ms = began_s.map_or(0, |it| it.approval_unix_s * 1000);
-                order.set_unix_ms.max(began_ms) <= start_ms
-            });
-            let filed = view.engine.decisions.latest(&Subject::Book(night.clone()));
-            let last = if is_unseen { Some(u64::MAX) } else { filed.map(|it| it.revision.get()) };
-            let layout = match (decision, earlier) {
-                (None, _) => Some(FormerLayout::Nothing),
-                (_, None) => Some(FormerLayout::Lost),
-                (_, Some(order)) => for_night(view, order, &night).map(FormerLayout::Text),
-            };
-            if let Some((layout, last)) = layout.zip(last) {
-                note.add(layout, night.clone(), last);
-            }
-            let is_unopened = view.session(&night).is_none_or(|it| it.phase == Phase::Approving);
-            if is_unopened && view.engine.decisions.has_ended(&Subject::Approval(night.clone())) {
-                note.replaced
-                    .iter_mut()
-                    .flat_map(|it| it.nights.get_mut(&night))
-                    .for_each(|last| *last = 0);
-            }
-        }
+    /// The same order, with this note.
+    pub fn with_note(mut self, note: &FormerLayouts) -> Self {
         if let Some(text) = &mut self.layout {
-            let note = serde_json::to_string(&note).expect("it has only text and numbers");
+            let note = serde_json::to_string(note).expect("it has only text and numbers");
             text.extend([BETWEEN_LAYOUTS, NOTE, &note]);
         }
         self
     }
-}
-
-/// A series' nights that the bank has approved, or that are due by a timetable, and that may still take a book.
-fn nights_not_over(
-    view: &NodeView,
-    prefix: &str,
-    timetable: Option<&Standing>,
-    now_ms: u64,
-) -> BTreeSet<String> {
-    let approved = view.engine.decisions.all().filter_map(|(subject, _)| match subject {
-        Subject::Approval(name) if date_in(name, prefix).is_some() => Some(name.clone()),
-        _ => None,
-    });
-    let now_s = now_ms / 1000;
-    let due = timetable.map(|it| it.due_between(now_s.saturating_sub(LOOK_BACK_S), now_s));
-    let is_over = |name: &String| match view.session(name) {
-        Some(session) => session.phase > Phase::Open,
-        None => view.has_run(name) || view.ran_earlier(name),
-    };
-    let due = due.into_iter().flatten().map(|night| night.name);
-    approved.chain(due).filter(|name| !is_over(name)).collect()
 }

@@ -27,6 +27,8 @@ use tidewater_protocol::{
 
 /// A line that no layout has.
 pub(crate) const BETWEEN_LAYOUTS: &str = "\n\0\n";
+/// What the [note on earlier layouts](former) starts with. No layout has this character.
+const NOTE: &str = "\0";
 
 /// A bank's standing orders, by their prefixes.
 pub(crate) type StandingOrders = BTreeMap<String, Arc<Standing>>;
@@ -229,7 +231,7 @@ impl Standing {
     /// The order's layout, and then any that it keeps for nights under its earlier terms.
     pub fn layouts(&self) -> impl Iterator<Item = &str> {
         let entries = self.layout.iter().flat_map(|all| all.split(BETWEEN_LAYOUTS));
-        entries.filter(|entry| !entry.starts_with(former::NOTE))
+        entries.filter(|entry| !entry.starts_with(NOTE))
     }
 
     fn calendar(&self) -> Calendar {
