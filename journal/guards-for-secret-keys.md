@@ -16,6 +16,8 @@ Every bank must also give a key the same number, and 0.6.1 shares a roster with 
 A field is *listed* by a catalogue. It is *alike* if it has right check digits, or the shape of the book's other keys. It *may be* a key if nothing rules that out, and a guard then also needs an amount beside it.
 The shapes come from the first walk over the table, which may itself stop early at a faulty row. The second walk then finds that row, and refuses it for its amount.
 
+If all keys of the table have digits, a word without one is taken for a note's. That keeps summary sheets readable, and it loses a row whose key is the list's only plain name. This is known issue 233.
+
 ## Keys that were respelled
 
 To read `01-23-46` as it is shown would be right, but 0.6.0 reads it as `12346`, and a book must label its result under either version. So such a key is refused, and no key that passes gets another number.

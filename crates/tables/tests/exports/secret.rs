@@ -377,3 +377,11 @@ fn cleaning_keeps_what_tells_two_keys_apart() {
         assert!(one != other, "{pair:?} are one key");
     }
 }
+
+/// Known issue 233.
+#[test]
+#[should_panic(expected = "was left out")]
+fn a_name_outside_a_table_of_codes_is_not_left_out() {
+    let book = workbook(&["party,amount\nINV-1001,70.25\n", "Zenith,12.50"]);
+    assert!(figures(book, "").is_err(), "the row was left out");
+}
