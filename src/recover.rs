@@ -278,7 +278,7 @@ impl Outcome {
         } else if !self.lost.is_empty() {
             format!(
                 "no member has the long tables of the order for {}. Repeat the `schedule set` that gave \
-                 them, which is refused but leaves them here, and then this command. Or set it again \
+                 them, and run this command again while that waits. Or set it again \
                  with a higher --revision",
                 listed(&status.lost_orders)
             )

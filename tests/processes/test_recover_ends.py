@@ -33,8 +33,9 @@ def lose_the_disk_beside_new_tables(consortium: Consortium) -> Done:
     """Members rest before they fetch a bank's next tables, so its disk can go first."""
     alder, *_ = nodes = consortium.found()
     consortium.night("monday", nodes)
+    change = change_of_tables(consortium)
     alder.ok(*order("night", CUTOFF), *long_job(consortium, "first")[0])
-    with running(alder, *change_of_tables(consortium)):
+    with running(alder, *change):
         assert soon(lambda: stands(alder, 2), PATIENCE, 0.05)
     wipe(alder)
     return alder.run("recover", "--key", key_of(alder), "--timeout", 90)
@@ -49,8 +50,9 @@ def test_an_order_whose_tables_no_member_has_is_named_after_all_else_is_back(
     assert positions(alder, "monday") == positions(birch, "monday")
 
     # The command's own tables make the order whole again, with the layout that it took over.
-    alder.answer(*change_of_tables(consortium))
-    alder.ok("recover", "--key", key_of(alder))
+    with running(alder, *change_of_tables(consortium)) as repeat:
+        assert soon(lambda: alder.run("recover", "--key", key_of(alder)).returncode == 0, PATIENCE)
+        assert repeat.wait(PATIENCE) == 0
     assert "gross" in alder.ok("schedule", "show")
 
 
