@@ -12,3 +12,4 @@
 - **Fix.** None, and the checker's limit stays as it is. It costs only time and small messages. A summary of only the nights that have changed would mend it, but that changes a format, and release 7 is frozen.
   [Earlier seeds](open-very-slow-links-miss-the-limits.md) missed the same limit while they fetched records.
 - **Test.** `members_that_compare_a_flood_of_records_on_very_slow_links_fall_quiet_in_time` is expected to fail.
+  In 0.6.1 the seed itself passes, by a shift of timing and not by a fix: 15 of 48 other timings of its second epoch still fail. So the test tries several.
