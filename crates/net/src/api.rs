@@ -316,7 +316,7 @@ impl PeerStatus {
 
     /// How far that is ahead of this host's.
     pub fn clock_skew_ms(&self) -> Option<i64> {
-        Some(self.unix_ms()?.saturating_sub(crate::greeting::unix_ms()))
+        Some(self.unix_ms()?.saturating_sub(tidewater_clock::unix_ms() as i64))
     }
 }
 

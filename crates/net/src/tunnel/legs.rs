@@ -15,7 +15,6 @@ use super::{
     inbox::Delivery,
     meeting::Station,
     outlet::{Outlet, Wake},
-    parking::open_at_gateway,
     stream::{self, Tunnel},
     tagging::Tags,
     wire::{self, Addressee, Record, Request, Run},
@@ -254,7 +253,7 @@ impl Legs {
     }
 
     async fn open(&self, station: &Station) -> Result<(Tunnel, Tags), String> {
-        let (mut tunnel, secret) = open_at_gateway(station, &self.address, Request::Udp).await?;
+        let (mut tunnel, secret) = station.open_at_gateway(&self.address, Request::Udp).await?;
         let tags = timeout(SILENCE, Tags::of_node(&mut tunnel, &secret)).await;
         Ok((tunnel, tags.ok().flatten().ok_or(format!("{} agreed on no key", self.address))?))
     }

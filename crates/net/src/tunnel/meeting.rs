@@ -40,6 +40,31 @@ impl Station {
         Introduction { key: key_of(secret), run: self.run, nonce: rand::random() }
     }
 
+    /// Opens a tunnel at one of the node's gateways, and returns it with the key that was admitted. During a rotation the gateway may
+    /// have the card of only one of the node's keys.
+    pub async fn open_at_gateway(
+        &self,
+        address: &str,
+        request: Request,
+    ) -> Result<(Tunnel, SigningKey), String> {
+        let mut changes = self.directory.subscribe();
+        let directory = changes.wait_for(|directory| !directory.secrets.is_empty()).await;
+        let secrets: Vec<SigningKey> =
+            directory.expect("the station has the sender").secrets.clone();
+        let mut error = String::new();
+        for secret in &secrets {
+            match self
+                .dialler
+                .open(Destination { address, owner: None }, secret, request, None)
+                .await
+            {
+                Ok(tunnel) => return Ok((tunnel, secret.clone())),
+                Err(cause) => error = cause,
+            }
+        }
+        Err(error)
+    }
+
     /// Calls a member at its own door, or at another's. Returns the pipe, and the key that answered.
     /// That may be any: a member that was left behind does not know the others' new keys.
     pub async fn call(

@@ -13,7 +13,6 @@ use super::{
 };
 use crate::api::{Member, NO_ADDRESS};
 use bytes::Bytes;
-use ed25519_dalek::SigningKey;
 use futures_util::StreamExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -89,7 +88,7 @@ async fn at_member(station: Arc<Station>, id: (Key, Member)) -> Option<()> {
 /// Keeps one tunnel parked at the bank's own gateway.
 pub(super) async fn at_gateway(station: Arc<Station>, gateway: Arc<Legs>) {
     loop {
-        match open_at_gateway(&station, &gateway.address, Request::Park).await {
+        match station.open_at_gateway(&gateway.address, Request::Park).await {
             Ok((tunnel, _)) => tokio::select! {
                 () = await_call(&station, None, tunnel) => {}
                 () = gateway.lost.notified() => {}
@@ -97,30 +96,6 @@ pub(super) async fn at_gateway(station: Arc<Station>, gateway: Arc<Legs>) {
             Err(_) => sleep(PAUSE).await,
         }
     }
-}
-
-/// Opens a tunnel at the gateway, and returns it with the key that was admitted. During a rotation the gateway may
-/// have the card of only one of the node's keys.
-pub(super) async fn open_at_gateway(
-    station: &Station,
-    address: &str,
-    request: Request,
-) -> Result<(Tunnel, SigningKey), String> {
-    let mut changes = station.directory.subscribe();
-    let directory = changes.wait_for(|directory| !directory.secrets.is_empty()).await;
-    let secrets: Vec<SigningKey> = directory.expect("the station has the sender").secrets.clone();
-    let mut error = String::new();
-    for secret in &secrets {
-        match station
-            .dialler
-            .open(Destination { address, owner: None }, secret, request, None)
-            .await
-        {
-            Ok(tunnel) => return Ok((tunnel, secret.clone())),
-            Err(cause) => error = cause,
-        }
-    }
-    Err(error)
 }
 
 /// Returns once the tunnel has been called or has died.

@@ -76,7 +76,7 @@ pub(super) async fn receive(station: Arc<Station>, legs: Arc<Legs>, visitors: Vi
     let (visits, gateway) = (Slots::<IpAddr>::default(), &legs.address);
     let park = async || {
         loop {
-            let opened = parking::open_at_gateway(&station, gateway, Request::Visits).await;
+            let opened = station.open_at_gateway(gateway, Request::Visits).await;
             let mut tunnel = match opened {
                 Ok((tunnel, _)) => tunnel,
                 Err(cause) => {
