@@ -17,7 +17,6 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 - A node with little memory counts as a holder of a copy that it will not give to readers. By reading, it still stores the copy and passes it to its peers, so nothing is lost, and the reader is sent to another member.
 - A night that is seconds late loses its room to keep, if another that keeps opens just then and both do not fit.
 - On a small disk, a night that is extended after its reader has a quorum's books may get no receipts until its new cut-off. The reader is then blank.
-- `schedule holidays` changes an order, which then tries no night again that its node had refused.
 - `doctor` says that there is room for a fault at a node that has left a kept night out.
 - By reading, the alert for a missing night in `status` sorts a day's nights by name, and so may miss an evening on the day that a timetable changes.
 - For about 0.1 s, as a node comes to believe a jump of its clock, `/v1/tonight` named the next day. It was seen once.
@@ -26,6 +25,4 @@ Models acting as testers noted these, and had no time for them. Each could lose 
 
 These cost only time.
 
-- A series that reads a night that was passed over waits for a day, until that night lapses.
 - A filer waits without end for a cancelled night that no order names.
-- A node that is restarted again and again starts a late night's wait of five minutes anew each time. One run of the history check ended before that night did, so its figures were not checked.
