@@ -27,7 +27,7 @@ Four cases needed a decision.
 - **`output o[peer] = sum(owes, bank)`** had no warning. It is the total owed to each named bank, and it changes when two banks are renamed, so it now needs consent.
 - **`private output o[bank] = sum(swap(x) * choice, peer)`** lets any bank read a named bank's figure through its own input. An input over `peer` alone needs no consent, so `gridlock` and `contagion` run as before. One that weights the peers' own figures does. The first version asked that only of a private row, and a tester read the figure off the public total, while the others asked for nothing. A total of such inputs weights figures in the same way, and both shipped programs do that, so up to three single counts or flags are spared there. A bank can still probe those.
 - **A count of the steps that a picked bank's figure reaches** is a choice by size, as `median` is. But it looks like a harmless count, so it is stopped and not only warned of.
-- **A kept array** has one bit for "weighted or picked", by name or by size, and none for what was done along `peer` to an input over `peer`. Both are taken for names. A query of a kept maximum, or of a kept matrix of debts, thus needs the option although it may be harmless. A night that keeps something made from `owes[peer = 2]` has no bit for it. That first passed for harmless, until a tester kept the assets of the banks that owe one bank nothing. Such a night now needs the consent itself. A description that says more needs a new release.
+- **A kept array** has one bit for "weighted or picked", by name or by size, and none for what was done along `peer` to an input over `peer`. Both are taken for names. A query of a kept maximum, or of a kept matrix of debts, thus needs the option although it may be harmless. A night that keeps something made from `owes[peer = 2]` has no bit for it. That first passed for harmless, until a tester kept the assets of the banks that owe one bank nothing. Such a night now needs consent itself, and the node judges its readers by the program in its description. A description that says more needs a new release.
 
 `renaming.rs` draws 300 programs with their tables, renames two banks throughout the books and the kept night, and compares what a third bank sees. It fails on 0.6.0 at its fourth program. A single run with 5,700 more programs passed. Beside it, a digest of 1,481 drawn plans and descriptions is the same under 0.6.0 and now. Of the shipped examples, `auction`, `netting` and `settle` need the option, as before. The lab's yardstick uses `spread`, and the lab always gives the option.
 

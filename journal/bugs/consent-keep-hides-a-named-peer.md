@@ -6,8 +6,8 @@
 
 **Cause.** A description has no bit for a choice along `peer` among a bank's own inputs, and a `keep` never needed consent.
 
-**Fix.** A night that keeps such an array needs the consent itself.
+**Fix.** A night that keeps such an array needs consent itself. So does a session that reads it, which the node tells from the program in the night's description, also for a night of 0.6.0.
 
-**Test.** `a_night_needs_consent_to_keep_what_names_a_peer`.
+**Test.** `a_night_needs_consent_to_keep_what_names_a_peer` and `test_a_query_needs_consent_for_an_array_that_names_a_peer`.
 
-**Cost.** A query of such an array that 0.6.0 has kept has no warning, until that night expires or is forgotten.
+**Cost.** An order that reads decodes each night's description once more before it approves.

@@ -81,6 +81,29 @@ def test_each_night_is_judged_on_what_it_reads_and_consent_outlasts_the_disk(
     series.until(is_open)
 
 
+def test_a_query_needs_consent_for_an_array_that_names_a_peer(series: Series) -> None:
+    consortium, alder = series.consortium, series.alder
+    query = [*program(consortium, "kept y: integer\noutput o: integer = y\n"), "--read-last", 1]
+    series.order(*query, "--of", "day", nodes=[alder])
+    keeper = "input x: integer in 0 .. 9\ninput owes[peer]: integer in 0 .. 9\nkeep for 1 day\n"
+    keeper += "keep y: integer = sum(x * (owes[peer = 2] == 0))\noutput o: integer = sum(x)\n"
+    keeping = [
+        *order("day", CUTOFF - 600, 600, None),
+        "--program",
+        consortium.write("k.tw", keeper),
+    ]
+    assert OPTION in refusal(alder, *keeping)
+    everyone(series.nodes, *keeping, OPTION)
+    everyone(series.nodes, "watch", "day-2030-01-01", "--until", "open")
+
+    assert OPTION in refusal(
+        alder, "approve", "q", *query[:-2], "--read", "day-2030-01-01", "--yes"
+    )
+    series.become_due()
+    series.until(lambda node: OPTION in str(node.json("status")), [alder])
+    assert not alder.session(TONIGHT).get("approved")
+
+
 def test_an_order_of_the_first_build_runs_on_only_if_it_needs_no_consent(
     consortium: Consortium,
 ) -> None:

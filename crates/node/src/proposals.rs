@@ -242,8 +242,8 @@ pub(crate) async fn approve_by_order(
     proposal: Proposal,
     standing: Option<Decision>,
 ) -> Result<(), Problem> {
-    let (session, view, own) = (proposal.name.clone(), hub.view(), proposal.clone());
-    blocking(move || crate::schedule::check_night(&view, &own.name, (own.digest(), &own.job)))
+    let (session, node, own) = (proposal.name.clone(), hub.clone(), proposal.clone());
+    blocking(move || crate::schedule::check_night(&node, &own.name, (own.digest(), &own.job)))
         .await?;
     prepare(hub, &proposal)?;
     hub.view().service()?.command(Command::ApproveByOrder(proposal, standing)).await?;

@@ -1,6 +1,6 @@
 //! What a session's answer can be set beside, which no program shows by itself.
 
-use super::nights::description;
+use super::{nights::description, unmarked::unmarked};
 use crate::{
     api::{Difference, Preview, Problem},
     hub::{Hub, NodeView},
@@ -47,6 +47,12 @@ pub(crate) fn inform(hub: &Hub, proposal: &Proposal, preview: &mut Preview) -> R
             }
             None => lines.push(format!("  {} is MISSING", read.night)),
         }
+    }
+    for name in BTreeSet::from_iter(nights.iter().flat_map(|it| unmarked(&proposal.job, &it.1))) {
+        preview.warnings.push(format!(
+            "kept {name}: it is not aggregated: its night told banks apart by an input over `peer`."
+        ));
+        preview.unaggregated.push(name);
     }
     lines.extend(unmatched(&proposal.job, &nights, &mut preview.warnings));
     lines.extend(contributors(hub, &view, &nights)?);

@@ -5,8 +5,9 @@
 
 use crate::{
     api::{Code, Problem},
-    hub::NodeView,
+    hub::{Hub, NodeView},
     layouts::is_approved_by_hand,
+    queries::reads_unmarked,
     standing::{Consent, Standing, mark_of},
 };
 use std::sync::Arc;
@@ -43,21 +44,28 @@ impl Standing {
 
 /// Refuses a night that needs consent, unless its order has that, or the bank has approved these very terms by hand.
 pub(crate) fn check_night(
-    view: &NodeView,
+    hub: &Hub,
     name: &str,
     (digest, job): (Digest, &Job),
 ) -> Result<(), Problem> {
+    let view = &hub.view();
     let approval = view.engine.decisions.latest(&Subject::Approval(name.into()));
     if is_approved_by_hand(view, name) && approval.and_then(Decision::in_force) == Some(digest) {
         return Ok(());
     }
-    let Some(order) = order_of(view, name) else {
+    let order = order_of(view, name);
+    if order.is_some_and(|order| order.consents_to(job))
+        || unaggregated(job).is_empty() && !reads_unmarked(hub, job)?
+    {
+        return Ok(());
+    }
+    Err(match order {
+        Some(order) => {
+            let cause = order.lack_of_consent();
+            Problem::new(Code::Policy, format_args!("this bank does not join {name}, as {cause}"))
+        }
         // The engine may be ahead of this view.
-        let unknown = || Problem::new(Code::Unavailable, "its order is not in force yet");
-        return unaggregated(job).is_empty().then_some(()).ok_or_else(unknown);
-    };
-    order.withholds_consent(job).map_or(Ok(()), |cause| {
-        Err(Problem::new(Code::Policy, format_args!("this bank does not join {name}, as {cause}")))
+        None => Problem::new(Code::Unavailable, "its order is not in force yet"),
     })
 }
 

@@ -25,7 +25,7 @@ impl OrderHost for NodeHost {
         version: Option<&Fixed>,
     ) -> Result<Option<Resources>, Setback> {
         let hub = self.0.upgrade().ok_or_else(Problem::interrupted)?;
-        super::check_night(&hub.view(), &proposal.name, (digest, &proposal.job))?;
+        super::check_night(&hub, &proposal.name, (digest, &proposal.job))?;
         if let Some(version) = version {
             results::note_edition(&hub, &proposal.name, digest, version.into())?;
         }

@@ -6,7 +6,7 @@ mod outputs;
 mod outsiders;
 mod verdict;
 
-pub use verdict::{unaggregated, warnings_without_tables};
+pub use verdict::{unaggregated, unmarked_keeps, warnings_without_tables};
 
 use crate::syntax::Decimal;
 use crate::{ArrayDeclaration, Footprint, InputDeclaration, LotSizes, Plan};

@@ -17,7 +17,7 @@ const UNTRACED: &str = "is not known to be aggregated: the program is too long t
 const PEERS: &str = "hands each bank data of single other banks, which is not aggregated.";
 const STEERED: &str = "is not aggregated: a bank chooses by its own input whose data it shows.";
 pub(super) const THROUGH_PEERS: &str = "it is not aggregated: it tells banks apart by an input over \
-                                        `peer`, and no query of it will be warned of that.";
+                                        `peer`, so a query of it can show a single bank's data.";
 const ROWS: &str = "is not aggregated: it shows everyone data of each single bank.";
 const ONE_BANK: &str = "is not aggregated: it gives away data of that one bank.";
 const BY_NAME: &str = "is not aggregated: the program, its tables or a kept night tell the banks \
@@ -43,8 +43,8 @@ pub fn unaggregated(job: &Job) -> Vec<String> {
 }
 
 /// The arrays that a job keeps and that tell banks apart in a way that their description cannot say. Their night needs
-/// the consent that their queries will not.
-fn unmarked_keeps(job: &Job) -> impl Iterator<Item = String> {
+/// consent, and so does a session that reads them.
+pub fn unmarked_keeps(job: &Job) -> impl Iterator<Item = String> {
     let traced = parse(&job.source).ok().and_then(|statements| trace(&statements, job));
     let keeps = traced.unwrap_or_default().keeps.into_iter();
     keeps.filter(|(_, value)| value.picks_through_peers()).map(|(name, _)| name)
