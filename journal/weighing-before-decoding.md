@@ -13,7 +13,7 @@ The only guard was a document's length, an eighth of the memory. But a short lab
 
 ## What was chosen
 
-A job's *heft* is its encoded length plus what its labels and numbers take decoded. It is counted from the encoding with no allocation. A node works on documents only if three times their heft, and 128 MiB, fit its memory.
+A job's *heft* is twice its encoded length plus what its labels and numbers take decoded. It is counted from the encoding with no allocation. A node works on documents only if three times their heft, and 128 MiB, fit its memory.
 That memory is the host's limit, or `memory_mib` if that is less, but never under 512 MiB for that reason. A bank may set `memory_mib` very low to keep nights off its node, and must still read their terms.
 
 Tasks that need only a proposal's readers, filers or cut-off skip its tables, so they work on any node.
@@ -28,7 +28,10 @@ Tasks that need only a proposal's readers, filers or cut-off skip its tables, so
 | Waiting for a night's memory before checking a review | A night that is stuck would hold up the review that mends it. So only a publication, which nobody has reviewed, is checked in what nights leave |
 | Believing one peer that a document is too long | A liar could make a restored node call itself caught up. That takes t+1 peers. The word of all known holders is enough only for the vote, which changes if the document comes |
 
-## A wrong guess
+## Wrong guesses
+
+The heft first had the encoding once. Terms just under the limit of a node of 512 MiB then peaked at 343 MiB with 1,480,000 short labels, but ended it with 270,000 labels of 200 bytes. Those are mostly text, which fetching, storing and hashing each copy.
+A publication of 3,500,000 cells, just under the limit of nodes of 1,500 MiB, ended two of three. The listener decoded it beside the check, and now reads only its register. A check also counts a quarter more.
 
 The first limit on a request's body was a third of the memory. A node of 1,200 MiB then peaked at 1,076 MiB before it refused a catalogue, since a body is held about five times before its rows are counted. The limit is now a sixth.
 

@@ -3,7 +3,7 @@
 use crate::{
     api::Problem,
     hub::{Hub, NodeView},
-    schedule::{build, standing_terms, tables},
+    schedule::{build, register, standing_terms},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -48,7 +48,7 @@ impl Unreviewed {
 
 fn find(hub: &Hub, (terms, newest, in_force): Sources) -> Result<BTreeSet<PublicKey>, Problem> {
     let keys = |job: &Job| BTreeSet::from_iter(Register::of(job).0.iter().map(|filer| filer.key));
-    let listed = keys(&tables(hub, newest)?);
+    let listed = keys(&register(hub, newest)?);
     let Some(in_force) = in_force.filter(|_| !listed.is_empty()) else { return Ok(listed) };
     Ok(&listed - &keys(&*build(hub, &standing_terms(hub, terms)?, in_force)?))
 }

@@ -28,7 +28,7 @@ pub(crate) use lookalikes::check_groups;
 pub(crate) use orders::{save, set};
 pub(crate) use request::{JobSource, read_order};
 pub(crate) use resolved::changed;
-pub(crate) use sources::{build, job_of, next_night, standing_terms, tables};
+pub(crate) use sources::{build, job_of, next_night, register, standing_terms, tables};
 pub(crate) use summary::{check_consent, explain, likely_job, preview, reviewed_job};
 
 use crate::hub::{Hub, NodeView};

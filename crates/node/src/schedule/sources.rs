@@ -46,6 +46,10 @@ pub(crate) fn tables(hub: &Hub, digest: Digest) -> Result<Job, Problem> {
     Ok(documents(hub).tables(digest)?)
 }
 
+pub(crate) fn register(hub: &Hub, digest: Digest) -> Result<Job, Problem> {
+    Ok(documents(hub).register(digest)?)
+}
+
 /// The job that these terms make of published and reviewed tables.
 pub(crate) fn build(
     hub: &Hub,

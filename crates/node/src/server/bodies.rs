@@ -83,7 +83,7 @@ async fn collect(
         if size > most {
             return Err(Problem::too_large(most));
         }
-        headroom.admit(Heft::of_text(size, 0)).map_err(too_heavy)?;
+        headroom.admit(Heft(2 * size as u64)).map_err(too_heavy)?;
         if size > SMALL_BODY && turn.is_none() {
             turn = Some(lane.turn(authorization::token()).await);
             began = Instant::now();

@@ -159,7 +159,7 @@ fn parse_within<T: DeserializeOwned>(headroom: Headroom, body: &[u8]) -> Result<
     // A clearing job has up to five arrays of the greatest length.
     let values = measure(body, MAX_ENTRIES, 5 * MAX_ENTRIES + 1024)?;
     // Not every value is a label, but a table's first column is.
-    headroom.admit(Heft::of_text(body.len(), values / 2)).map_err(too_heavy)?;
+    headroom.admit(Heft::of_text(body.len() / 3 * 2, values / 2)).map_err(too_heavy)?;
     serde_json::from_slice(body).map_err(|cause| {
         Problem::invalid(format_args!("the body is not as /v1/openapi.json describes it: {cause}"))
     })

@@ -19,7 +19,7 @@ const FOR_THE_REST: u64 = 128 << 20;
 /// Fetching, sealing or opening a document takes its length several times over.
 const MEMORY_PER_FETCHED_BYTE: u64 = 8;
 
-/// The bytes that a job takes when it is held both encoded and decoded.
+/// The bytes that a job takes when it is held decoded, and twice encoded. Fetching, storing and hashing it each copy it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Heft(pub u64);
 
@@ -37,7 +37,7 @@ impl Heft {
     /// At most that of the tables in a text of so many bytes and rows, each with a label and two numbers.
     pub fn of_text(bytes: usize, rows: usize) -> Self {
         Self(
-            2 * bytes as u64
+            3 * bytes as u64
                 + rows as u64 * ([0u8].as_slice().bytes() + 0u32.bytes() + 0i128.bytes()),
         )
     }
@@ -45,7 +45,7 @@ impl Heft {
     /// Bytes that are no job count only as themselves.
     fn of<'a, T: Deserialize<'a> + Weighed>(encoded: &'a [u8]) -> Self {
         let decoded = codec::decode_prefix::<T>(encoded).map_or(0, |(form, _)| form.bytes());
-        Self(encoded.len() as u64 + decoded)
+        Self(2 * encoded.len() as u64 + decoded)
     }
 }
 
@@ -102,7 +102,15 @@ impl Headroom {
 
 /// An admitted proposal with no tables but its readers and its filers. Those are few, so any node can decode it.
 pub fn without_tables(encoded: &[u8]) -> Option<Proposal> {
-    let ((name, source, axes), mut rest) = codec::decode_prefix::<(_, _, usize)>(encoded)?;
+    let (name, rest) = codec::decode_prefix(encoded)?;
+    let (job, rest) = job_without_tables(rest)?;
+    let (cutoff, cold) = codec::decode::<(Cutoff, bool)>(rest)?;
+    Some(Proposal { name, job: job.into(), cutoff, cold })
+}
+
+/// The same for the job at the front of some bytes, with the rest of those.
+pub(crate) fn job_without_tables(encoded: &[u8]) -> Option<(Job, &[u8])> {
+    let ((source, axes), mut rest) = codec::decode_prefix::<(_, usize)>(encoded)?;
     let mut job = Job { source, ..Job::default() };
     for _ in 0..axes {
         let (axis, labels) = codec::decode_prefix::<&str>(rest)?;
@@ -111,8 +119,7 @@ pub fn without_tables(encoded: &[u8]) -> Option<Proposal> {
             job.axes.insert(axis.into(), codec::decode_prefix(labels)?.0);
         }
     }
-    let (_, _, cutoff, cold) = codec::decode::<(Tables<u32>, Tables<i128>, Cutoff, bool)>(rest)?;
-    Some(Proposal { name, job: job.into(), cutoff, cold })
+    Some((job, codec::decode_prefix::<(Tables<u32>, Tables<i128>)>(rest)?.1))
 }
 
 /// A job as it is encoded: its source, axes, maps and parameters.
@@ -201,7 +208,7 @@ mod tests {
     fn each_label_and_number_counts_as_what_it_takes_decoded() {
         let decoded = |cells| {
             let encoded = codec::encode(&proposal(cells));
-            Heft::of_terms(&encoded).0 - encoded.len() as u64
+            Heft::of_terms(&encoded).0 - 2 * encoded.len() as u64
         };
         assert_eq!(decoded(1000) - decoded(0), 1000 * (24 + 32 + 4 + 16));
     }
@@ -226,7 +233,7 @@ mod tests {
             (0..2).for_each(|_| bytes[dice.random_range(0..encoded.len())] = dice.random());
             let (heft, bare) = (Heft::of_terms(&bytes), without_tables(&bytes));
             if let Some(whole) = codec::decode::<Proposal>(&bytes) {
-                assert!(heft.0 > bytes.len() as u64);
+                assert!(heft.0 > 2 * bytes.len() as u64);
                 assert_eq!(bare.map(|it| it.cutoff), Some(whole.cutoff));
                 decodable += 1;
             }

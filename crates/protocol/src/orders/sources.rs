@@ -65,6 +65,13 @@ impl<F: Fn(Digest) -> Option<Document>> SeriesDocuments<F> {
         tables.tables().map_err(Setback::Invalid)
     }
 
+    /// Only the register of those tables. It takes little memory beside a check of them.
+    pub fn register(&self, digest: Digest) -> Result<Job, Setback> {
+        let [tables] = self.documents([digest], Heft::of_tables)?;
+        let read = crate::member::heft::job_without_tables(&tables.0).map(|(job, _)| job);
+        read.ok_or_else(|| Setback::invalid("its tables cannot be read"))
+    }
+
     /// The job that these terms make of published and reviewed tables.
     pub fn build(&self, terms: &StandingTerms, digests: [Digest; 2]) -> Result<Arc<Job>, Setback> {
         let job = if digests[0] == digests[1] {

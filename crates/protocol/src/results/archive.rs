@@ -150,7 +150,9 @@ impl Stored {
     /// The bytes of memory that its terms and its outcome take while they are decoded.
     pub fn weight(&self) -> Option<u64> {
         let decoded = codec::decode::<Outline>(&self.outcome)?.decoded_bytes();
-        Some(crate::Heft::of_terms(&self.proposal).0 + self.outcome.len() as u64 + decoded)
+        // A reader holds the terms fewer times than the outcome.
+        let terms = crate::Heft::of_terms(&self.proposal).0 / 4 * 3;
+        Some(terms + self.outcome.len() as u64 + decoded)
     }
 
     /// The result as this bank may read it.

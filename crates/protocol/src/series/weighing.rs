@@ -51,7 +51,9 @@ impl Candidate {
             _ if terms.contains(digest) => Heft::of_terms(encoded),
             _ => Heft::default(),
         };
-        headroom.admit(found.iter().map(heft).sum()).map_err(|cause| cause.to_string())?;
+        let Heft(all) = found.iter().map(heft).sum();
+        // A check also indexes the cells of each, and of the jobs that it merges from them.
+        headroom.admit(Heft(all + all / 4)).map_err(|cause| cause.to_string())?;
         Ok(documents)
     }
 }

@@ -101,13 +101,13 @@ fn a_member_takes_no_publication_that_it_lacks_the_memory_to_check_and_still_che
     let mut rig = Rig::running(terms(Disclosure::Alerts, "limits,cells"), &catalogue(0..20_000, 5));
     let between = rig.publish(&catalogue(0..20_001, 5), &[]);
     rig.publish(&catalogue(0..20_002, 5), &[]);
-    let mut member = member_with(&rig, 16);
-    assert_eq!(word(&rig, &mut member, 8), Some(false));
+    let mut member = member_with(&rig, 24);
+    assert_eq!(word(&rig, &mut member, 12), Some(false));
     assert_eq!(word(&rig, &mut member, 0), Some(true), "the night has ended");
 
     rig.check().unwrap();
     rig.review(0..3, &between);
-    let words = [1, 8, 16].map(|mib| word(&rig, &mut member_with(&rig, mib), 0));
+    let words = [1, 12, 24].map(|mib| word(&rig, &mut member_with(&rig, mib), 0));
     assert_eq!(words, [None, Some(false), Some(true)]);
 }
 
