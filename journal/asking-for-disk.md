@@ -19,7 +19,7 @@ The reserve is in a night's terms, so it cannot change while 0.6.0 shares the ro
 2. **Lots are taken oldest first, as they fit at their worst.** The driver tells the engine its free space on each turn. The oldest unfinished lot is taken as long as what the ledger has named of it fits. `disk_mib` limits only the later ones, as a node that is needed should rather pass it than stall.
 3. **Books and tables wait too,** while the free space is down to a floor of a 32nd, or 64 MiB.
 4. **Any other write waits in the store.** It has changed nothing that a commit names, and nothing is released until its commit is durable. So to the protocol it is a slow disk.
-5. **Approval asks for the free space of one lot at its worst,** unless a quorum offers that.
+5. **`approve` asks for the free space of one lot at its worst,** unless a quorum offers that. A standing order does not, as nobody is there to free it.
 
 With these, the cold night above ran to its end on disks of just that size, and peaked at 2,851 MiB. Of those, 1,461 were fragments, mostly of spent lots. The warm one peaked at 244 MiB, and at 261 with a bank that died early.
 

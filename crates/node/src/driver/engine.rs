@@ -225,7 +225,7 @@ pub(super) fn drive(
     let mut thrift = Thrift::new();
     let mut spacing = Spacing::default();
     let mut nights = [0; 2];
-    let mut measured = Instant::now();
+    let (mut measured, mut host_disk) = (Instant::now(), None);
     let mut has_begun = false;
     let mut orders = OrderFeed::default();
     loop {
@@ -234,7 +234,14 @@ pub(super) fn drive(
             let resources = hub.resources(&service.identity.roster);
             // Each new offer is a vote, and free space changes all the time.
             let offered = hub.view().engine.disk_offered.unwrap_or(0);
-            if resources.disk.is_some_and(|disk| disk.abs_diff(offered) > offered / 64) {
+            let has_moved =
+                |now: Option<u64>, from: u64| now.is_some_and(|it| it.abs_diff(from) > from / 64);
+            // Other banks' shares follow the host's disk, even while `disk_mib` fixes the offer.
+            let is_capped = resources.disk < resources.host_disk;
+            if has_moved(resources.disk, offered)
+                || is_capped && has_moved(resources.host_disk, host_disk.unwrap_or(0))
+            {
+                host_disk = resources.host_disk;
                 service.tell(Input::Resources(resources));
             }
         }

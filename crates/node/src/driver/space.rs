@@ -7,7 +7,7 @@ use tidewater_protocol::Vacancy;
 
 /// A reading of the file system stands for this long, or for a hundred times as long as it took.
 const READ_EVERY: Duration = Duration::from_millis(20);
-/// The floor is one part in so many of the most that has been free, up to a limit.
+/// The floor is one part in so many of the disk that sessions have, up to a limit.
 const FLOOR_ONE_IN: u64 = 32;
 const MAX_FLOOR: u64 = 64 << 20;
 
@@ -25,7 +25,6 @@ pub(super) struct SpaceReadings {
     vacancy: Vacancy,
     /// The bytes that the file system had been given by the last reading.
     written: u64,
-    floor: u64,
     next: Option<Instant>,
 }
 
@@ -36,10 +35,11 @@ impl SpaceReadings {
         let now = Instant::now();
         if self.next.is_none_or(|next| now >= next) {
             let free = resources::free_at(&hub.folder.data_path()).unwrap_or(u64::MAX);
-            self.floor = self.floor.max(free / FLOOR_ONE_IN).min(MAX_FLOOR);
-            let left = |most: u64| most.saturating_sub(resources::used(&hub.folder, roster));
-            let offered = resources::allowed(&hub.config).map_or(u64::MAX, left);
-            self.vacancy = Vacancy { free: free.saturating_sub(self.floor), offered };
+            let used = resources::used(&hub.folder, roster);
+            let floor = (free.saturating_add(used) / FLOOR_ONE_IN).min(MAX_FLOOR);
+            let allowed = resources::allowed(&hub.config).unwrap_or(u64::MAX);
+            self.vacancy =
+                Vacancy { free: free.saturating_sub(floor), offered: allowed.saturating_sub(used) };
             self.written = writes.total.saturating_sub(writes.pending);
             self.next = Some(now + READ_EVERY.max(100 * now.elapsed()).min(Duration::from_secs(1)));
         }

@@ -42,11 +42,6 @@ impl Resources {
         allowed.into_iter().chain(self.host_memory).min().map(Headroom).unwrap_or_default()
     }
 
-    /// The same for a session that is past approval. To leave that out for fear of a fault would be one.
-    pub(crate) fn once_open(&self) -> Self {
-        Self { quorum_disk: u64::MAX, ..self.clone() }
-    }
-
     /// Whether it has the memory for sessions that may take so much together, with faults.
     pub(crate) fn has_memory_for(&self, estimate: u64) -> bool {
         self.memory.is_none_or(|has| self.with_liars(estimate) <= has)
@@ -54,6 +49,16 @@ impl Resources {
 
     /// Why this party cannot run, or no party could fetch, a plan with these needs.
     pub fn shortfall(&self, needs: &Footprint) -> Option<String> {
+        self.shortfall_with(needs, None)
+    }
+
+    /// The same for a new approval by hand, which also asks for the space that faults can take. Nobody is there to
+    /// free that for an order, and to leave its night out for fear of a fault would be one.
+    pub(crate) fn shortfall_by_hand(&self, needs: &Footprint) -> Option<String> {
+        self.shortfall_with(needs, self.host_disk)
+    }
+
+    fn shortfall_with(&self, needs: &Footprint, for_faults: Option<u64>) -> Option<String> {
         let lacks = |need: u64, has: Option<u64>| {
             has.filter(|has| need > *has).map(|has| (need.div_ceil(1 << 20), has >> 20))
         };
@@ -70,7 +75,7 @@ impl Resources {
             let (usual, most) =
                 (needs.disk_to_approve(), needs.disk_to_approve() + needs.disk_for_faults);
             let (_, has) = lacks(usual, self.disk)
-                .or(lacks(most, self.host_disk).filter(|_| most > self.quorum_disk))?;
+                .or(lacks(most, for_faults).filter(|_| most > self.quorum_disk))?;
             let [usual, most] = [usual, most].map(|bytes| bytes.div_ceil(1 << 20));
             let with_faults =
                 format!("if members fail it needs up to {most} MiB of free space; otherwise ");
@@ -106,7 +111,13 @@ mod tests {
             Footprint { disk: 400 << 20, disk_for_faults: 500 << 20, ..Footprint::default() };
         let shortfall = |offered: u64, free: u64| {
             let (disk, host_disk) = (Some(offered << 20), Some(free << 20));
-            Resources { disk, host_disk, ..Resources::default() }.shortfall(&needs)
+            let resources = Resources { disk, host_disk, ..Resources::default() };
+            assert_eq!(
+                resources.shortfall(&needs).is_some(),
+                offered < 400,
+                "an order needs no more"
+            );
+            resources.shortfall_by_hand(&needs)
         };
         assert_eq!(shortfall(400, 900), None);
         assert!(

@@ -165,7 +165,7 @@ impl Desk {
             let disk = self.resources.disk.filter(|_| !self.approves(&session.terms));
             let known = self.weights.get(&session.id).and_then(|it| it.needs);
             let needs = known.unwrap_or_else(|| plan.footprint().when(session.terms.cold));
-            let shortfall = Resources { disk, ..self.resources.once_open() }.shortfall(&needs);
+            let shortfall = Resources { disk, ..self.resources.clone() }.shortfall(&needs);
             self.note_weight(session, Some(needs), shortfall);
         }
     }
