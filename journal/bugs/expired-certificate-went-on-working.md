@@ -9,3 +9,5 @@
 **Fix.** Each request checks its end, which also covers a connection that is kept alive.
 
 **Tests.** The end of `test_the_command_and_python_show_a_client_certificate`. On 0.6.0 that test fails earlier, at the subject.
+
+A tester of the fix found that a connection still outlasted an intermediate certificate. The end is now the earliest in the chain. That has no test in the project.

@@ -11,3 +11,5 @@
 **Tests.** `a_members_name_is_followed_to_loopback_only_if_the_settings_or_the_own_address_allow_it` and `an_inner_address_is_dialled_only_from_such_a_network`.
 
 **Cost.** A bank with a public address, whose peers have names in a private network, must list them under `[addresses]`.
+
+**A fault of the fix.** A tester found that nobody linked if the roster's only address was such a name. It is now enough that all the roster's addresses lead to one kind of network.

@@ -11,3 +11,5 @@
 **Tests.** `test_no_request_succeeds_without_its_line`, which fails on 0.6.0.
 
 **Cost.** No result can be fetched while the audit log's volume is full.
+
+**A fault of the fix.** A tester found that a reading which was refused later got a line with the status 200. Its line is now dropped with its answer. The second line of a change remains.

@@ -43,6 +43,7 @@ def test_no_request_succeeds_without_its_line(consortium: Consortium) -> None:
         if restarts:
             start([alder])
         assert soon(lambda name=name: log.is_file() and name in log.read_text(), PATIENCE)
+        assert "/v1/results/" not in log.read_text()
         alder.ok("result", "monday")
         log.rename(log.with_suffix(f".{name}"))
     alder.ok("audit", "verify")

@@ -203,6 +203,23 @@ def test_a_confirmation_that_timed_out_cannot_be_rejected(consortium: Consortium
     alder.ok(*ben, "confirm", digest, "--yes")
 
 
+def test_refused_confirmations_leave_no_word_behind(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    anna, ben = token(alder, "anna", "anna"), token(alder, "ben", "ben")
+    impose(alder, "approvers = 2")
+    approve = [*anna, "approve", "night-1", *consortium.clearing, "--yes"]
+    digest = ask(alder, *approve)
+    later = ask(alder, *approve, "--revision", 2, "--disclose", "alerts")
+    alder.ok(*ben, "confirm", later, "--yes")
+    secret = Path(str(ben[1])).read_text().strip()
+    for _ in range(5):
+        path = f"/v1/confirmations/{digest}"
+        statuses = each(lambda node, path=path: call(node, secret, "POST", path)[0], [alder] * 4)
+        assert 409 in statuses and 200 not in statuses
+    assert [own["digest"] for own in alder.json("confirm")] == [digest]
+    alder.ok(*anna, "confirm", digest, "--reject")
+
+
 def test_the_audit_log_says_what_was_confirmed_and_who_asked(consortium: Consortium) -> None:
     alder, *_ = consortium.found()
     anna = token(alder, "anna", "anna")

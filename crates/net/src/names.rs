@@ -18,7 +18,7 @@ pub(crate) struct Names {
     /// The addresses on the bank's own cards.
     own: Mutex<BTreeSet<String>>,
     /// The newest roster's t, and where each of its addresses last led. A bank that has no address is at home in
-    /// whatever network more than t of them lead to.
+    /// whatever network more than t of them lead to, or all of them.
     members: Mutex<(usize, BTreeMap<String, Vec<SocketAddr>>)>,
 }
 
@@ -35,7 +35,8 @@ impl Names {
 
     pub fn note_members(&self, t: usize, addresses: &[String]) {
         let known = |address: &String| (address.clone(), Vec::from_iter(address.parse()));
-        *self.members.lock() = (t, addresses.iter().map(known).collect());
+        *self.members.lock() =
+            (t, addresses.iter().filter(|it| *it != NO_ADDRESS).map(known).collect());
     }
 
     /// The socket addresses that may be dialled for this `host:port`. It can block for many seconds.
@@ -52,7 +53,9 @@ impl Names {
             let (t, members) = &*self.members.lock();
             found.retain(|one| {
                 let is_alike = |led: &&Vec<_>| !dialable([*one], || led.to_vec()).is_empty();
-                is_alike(&&Vec::new()) || members.values().filter(is_alike).count() > *t
+                is_alike(&&Vec::new())
+                    || members.values().filter(is_alike).count()
+                        > members.len().saturating_sub(1).min(*t)
             });
         } else {
             found = dialable(found, || {

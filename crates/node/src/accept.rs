@@ -31,7 +31,7 @@ use tokio::{
     task::AbortHandle,
     time::{Instant, sleep_until, timeout_at},
 };
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{TlsAcceptor, rustls::pki_types::CertificateDer};
 
 /// The longest head on a public port.
 const PUBLIC_HEAD_BYTES: usize = 8 << 10;
@@ -60,6 +60,19 @@ pub(crate) struct Bounds {
 pub(crate) struct Shown {
     pub subject: String,
     pub expires_unix_s: u64,
+}
+
+impl Shown {
+    /// It lasts as long as its issuers do. One that has expired already played no part in the handshake.
+    fn of(chain: &[CertificateDer]) -> Option<Self> {
+        let (own, issuers) = chain.split_first()?;
+        let ends = issuers.iter().filter_map(|issuer| Some(*validity(issuer)?.end()));
+        let ends = ends.filter(|end| *end >= tidewater_clock::unix().as_secs());
+        Some(Self {
+            subject: subject(own)?,
+            expires_unix_s: ends.fold(*validity(own)?.end(), u64::min),
+        })
+    }
 }
 
 /// The connection that a request came on.
@@ -228,10 +241,8 @@ async fn converse_securely(
     let first = *timeout_at(deadline, stream.fill_buf()).await.ok()?.ok()?.first()?;
     if first == TLS_HANDSHAKE {
         let secured = timeout_at(deadline, tls.accept(stream)).await.ok()?.ok()?;
-        let shown = secured.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let certificate = shown.and_then(|der| {
-            Some(Shown { subject: subject(der)?, expires_unix_s: *validity(der)?.end() })
-        });
+        let chain = secured.get_ref().1.peer_certificates().unwrap_or_default();
+        let certificate = Shown::of(chain);
         converse(secured, app, Caller { certificate, ..caller }, bounds).await;
     } else {
         let advice = match bounds.is_public {

@@ -611,21 +611,22 @@ fn a_filer_that_reads_slowly_gets_the_whole_answer_through_a_gateway() {
 #[test]
 fn a_members_name_is_followed_to_loopback_only_if_the_settings_or_the_own_address_allow_it() {
     let cluster = Cluster::at("127.0.0.1", 4);
+    const NOWHERE: &str = "no address at all";
     let name = format!("localhost:{}", cluster.socket(1).port());
     // It dials nobody, so any link is the other end's doing.
     let mut membership = cluster.member(1);
     membership.addresses[0] = NO_ADDRESS.into();
     let config = Config { access: cluster.door(1), ..cluster.config(1) };
     let _callee = start(membership, config, Conditions::default());
-    // So many further members have an address, which is on loopback.
-    let dialling = |own: &str, trusted: &[String], others: usize| {
+    // The two further members have these addresses.
+    let dialling = |own: &str, trusted: &[String], others: [&str; 2]| {
         let mut membership = cluster.member(0);
         (membership.addresses[0], membership.addresses[1]) = (own.into(), name.clone());
-        membership.addresses[2 + others..].fill(NO_ADDRESS.into());
+        membership.addresses.splice(2.., others.map(String::from));
         let access = Access { trusted: trusted.into(), ..Access::default() };
         start(membership, Config { access, ..cluster.config(0) }, Conditions::default())
     };
-    let node = dialling(NO_ADDRESS, &[], 0);
+    let node = dialling(NO_ADDRESS, &[], [NOWHERE; 2]);
     eventually("a refusal on both paths", || {
         let peer = node.network.peers().remove(1);
         assert_eq!(peer.path, None);
@@ -634,9 +635,12 @@ fn a_members_name_is_followed_to_loopback_only_if_the_settings_or_the_own_addres
     });
     node.close();
     let listed = [name.clone()];
-    for (own, trusted, others) in
-        [(NO_ADDRESS, &listed[..], 0), (&cluster.addresses[0], &[], 0), (NO_ADDRESS, &[], 1)]
-    {
+    for (own, trusted, others) in [
+        (NO_ADDRESS, &listed[..], [NOWHERE; 2]),
+        (&cluster.addresses[0], &[], [NOWHERE; 2]),
+        (NO_ADDRESS, &[], [&cluster.addresses[2], NOWHERE]),
+        (NO_ADDRESS, &[], [NO_ADDRESS; 2]),
+    ] {
         let node = dialling(own, trusted, others);
         node.awaits(1, Path::Udp);
         node.close();

@@ -65,7 +65,12 @@ impl AuditLog {
     }
 
     /// Writes a line, and says whether that is done with. On a full disk it is written once there is room.
-    pub async fn note(self: &Arc<Self>, mut entry: AuditEntry) -> bool {
+    pub async fn note(self: &Arc<Self>, entry: AuditEntry) -> bool {
+        self.note_if(entry, true).await
+    }
+
+    /// The same, but that a line which the disk refuses is dropped unless it `stays_true`.
+    pub async fn note_if(self: &Arc<Self>, mut entry: AuditEntry, stays_true: bool) -> bool {
         self.refused.fetch_add(matches!(entry.status, 401 | 403).into(), Ordering::Relaxed);
         if entry.who.is_none() {
             let strangers = self.count_stranger();
@@ -78,11 +83,17 @@ impl AuditLog {
             }
         }
         let audit = self.clone();
-        tokio::task::spawn_blocking(move || audit.write(entry)).await.unwrap_or(false)
+        tokio::task::spawn_blocking(move || audit.write_if(entry, stays_true))
+            .await
+            .unwrap_or(false)
     }
 
     /// The same on this thread, for a line that no request has caused.
-    pub fn write(&self, mut entry: AuditEntry) -> bool {
+    pub fn write(&self, entry: AuditEntry) -> bool {
+        self.write_if(entry, true)
+    }
+
+    fn write_if(&self, mut entry: AuditEntry, stays_true: bool) -> bool {
         let mut overdue = self.overdue.lock().expect("the lock is not poisoned");
         entry.time = format!("{:.3}", jiff::Timestamp::UNIX_EPOCH + tidewater_clock::unix());
         let is_strangers = entry.who.is_none();
@@ -90,7 +101,7 @@ impl AuditLog {
         let Err(cause) = self.append(&mut overdue) else { return true };
         self.lost.fetch_add(1, Ordering::Relaxed);
         tracing::warn!(%cause, "a line of the audit log cannot be written");
-        if is_strangers || overdue.len() > MAX_OVERDUE {
+        if is_strangers || !stays_true || overdue.len() > MAX_OVERDUE {
             overdue.pop_back();
         }
         false

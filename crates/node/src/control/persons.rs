@@ -128,7 +128,7 @@ pub(crate) async fn agree(
     let _turn = hub.confirming.lock().await;
     let mut all = standing(hub).await?;
     let earlier = all.extract_if(.., |other| other.digest == digest).next();
-    if earlier.as_ref().is_some_and(|earlier| earlier.is_confirmed() && earlier.is_repeatable) {
+    if earlier.as_ref().is_some_and(|earlier| earlier.is_done && earlier.is_repeatable) {
         gate.open();
         return Ok(());
     }
@@ -142,9 +142,9 @@ pub(crate) async fn agree(
         return Err(Problem::new(Code::Conflict, cause));
     }
     let [now_s, _] = clocks_s(&hub.view());
-    let (confirmed_by, lapses_unix_s) = match earlier.filter(|earlier| !earlier.is_confirmed()) {
-        Some(earlier) => (earlier.confirmed_by, earlier.lapses_unix_s),
-        None => (Vec::new(), now_s + LIFETIME_S),
+    let (confirmed_by, lapses_unix_s, is_begun) = match earlier.filter(|earlier| !earlier.is_done) {
+        Some(earlier) => (earlier.confirmed_by, earlier.lapses_unix_s, earlier.is_begun),
+        None => (Vec::new(), now_s + LIFETIME_S, false),
     };
     authorization::check()?;
     authorization::describe(format_args!("{summary}, as {digest}"));
@@ -159,7 +159,7 @@ pub(crate) async fn agree(
         confirmed_by,
         lapses_unix_s,
         is_repeatable,
-        is_begun: false,
+        is_begun,
         is_done: false,
     };
     let (refusal, folder) = (waiting.refusal(hub), hub.folder.clone());
@@ -237,7 +237,17 @@ pub(crate) async fn confirm(
 ) -> Result<Confirmation, Problem> {
     let alone = "this bank's [policy] needs no second person now, so run the command itself again";
     let (gate, holder) = authorization::gate().ok_or(Problem::new(Code::Conflict, alone))?;
-    let turn = hub.confirming.lock().await;
+    let mut turn = hub.confirming.lock().await;
+    // A second run at once would take the first one's mark for an effect, and put that back.
+    turn.retain(|_, run| run.strong_count() > 0);
+    if turn.contains_key(&digest) {
+        return Err(Problem::new(
+            Code::Unavailable,
+            "another confirmation is carrying that change out",
+        ));
+    }
+    let running = Arc::new(());
+    turn.insert(digest, Arc::downgrade(&running));
     let (mut waiting, folder) = (find(hub, digest).await?, hub.folder.clone());
     let Waiting { summary, asked_by, .. } = &waiting;
     let subject =

@@ -34,8 +34,8 @@ pub(crate) struct Hub {
     pub changes: Arc<Changes>,
     /// The tokens that this process has seen expire, by name and revision. Each says whether its ending is saved.
     pub expired_tokens: Mutex<BTreeMap<(String, Revision), bool>>,
-    /// Held while a change that waits for a second person is read and written again.
-    pub confirming: tokio::sync::Mutex<()>,
+    /// Held while a change that waits for a second person is read and written again. It has those being carried out.
+    pub confirming: tokio::sync::Mutex<BTreeMap<tidewater_base::Digest, std::sync::Weak<()>>>,
     pub recent: Recent,
     pub bulletins: Bulletins,
     pub changing_tokens: tokio::sync::Mutex<()>,

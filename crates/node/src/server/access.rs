@@ -211,9 +211,10 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
             entry.status = status.as_u16();
             entry.detail = if status.is_success() { authorization.subject() } else { effect };
             // A change keeps its note on the disk until it has a line. Anything else is not answered without one.
-            if !hub.audit.note(entry).await {
+            let needs_line = status.is_success() && !authorization.is_exercised();
+            if !hub.audit.note_if(entry, !needs_line).await {
                 let cause = "this node cannot write its audit log, and its own log says why";
-                return match status.is_success() && !authorization.is_exercised() {
+                return match needs_line {
                     true => Problem::new(Code::Unavailable, cause).into_response(),
                     false => response,
                 };
