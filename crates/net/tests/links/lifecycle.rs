@@ -162,6 +162,8 @@ fn one_resolvable_name_is_enough_for_a_link() {
     let mut members = [0, 1]
         .map(|party| Membership { addresses: vec!["nowhere".into(); 4], ..cluster.member(party) });
     members[1].addresses[0] = cluster.addresses[0].replace("127.0.0.1", "localhost");
+    // Only a node that is on loopback itself follows a name there.
+    members[1].addresses[1] = cluster.addresses[1].clone();
     let [a, b] = [0, 1]
         .map(|party| start(members[party].clone(), cluster.config(party), Conditions::default()));
     a.expect_up(1);
