@@ -77,7 +77,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [trips-in-a-flood](trips-in-a-flood.md) | A trace cleared the log of the stock's slow tail. Grades share a block, and two computations leave the last lot's path. A peer's pile of forks is bounded. | None that [three runs](night.md#the-third-release) show. 0.3 s or more was expected. | Holds |
 | [last-seconds-of-the-stock](last-seconds-of-the-stock.md) | Fuller links made the night slower, so the transport stays as it was. The roll call is gone, grades fit in a block, and the dead are noticed during the seal. | About 0.3 s each, by the traces. | Holds |
 | [attempts-and-audits](attempts-and-audits.md) | Lots belong to one session, only the newest attempt is served, and versions order corrections. | Simpler rules. Nothing was measured. | In part. See [dealt-masks](dealt-masks.md) and [spoilt-lots](spoilt-lots.md) |
-| [resident-lots](resident-lots.md) | Up to 240 MiB of stock stays in memory, and is not written a second time. | A cold run of 100 banks on one disk took 377 s in place of 470. | In part. Items are kept, not slices |
+| [resident-lots](resident-lots.md) | Up to 240 MiB of stock stays in memory, and is not written a second time. | A cold run of 100 banks on one disk took 377 s in place of 470. | Replaced by [asking-for-disk](asking-for-disk.md) |
 | [overloaded-lots](overloaded-lots.md) | Two savings of a message delay were taken out again. | 256 banks on saturated machines filled their stock again. | Replaced by [dealt-masks](dealt-masks.md) |
 
 ## The evaluation
@@ -133,6 +133,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [one-port](one-port.md) | A call names its roster in its first connection id. | A change of roster needs no further port. | Holds |
 | [tunnels](tunnels.md) | Links go over TCP, through doors, proxies and gateways, for banks without UDP. | A bank needs no open port on its node's host. The entry says why budgets fell behind gateways. | Holds |
 | [runs-of-losses](runs-of-losses.md) | A path's own runs of losses are no congestion, and parity outlasts them. A crawling uplink is learnt afresh. | Seven banks' night with bursts takes 19 to 23 s, where it took over 130. | Holds |
+| [gateways-at-once](gateways-at-once.md) | Each gateway is a local address of the node, and all are in use. | A rolling restart leaves six of six links, where it left none. | Holds |
 
 ## Liars and faults
 
@@ -180,6 +181,9 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [switch-gate](switch-gate.md) | A member withholds its vote for a switch in a state that the next release cannot take over. | Four known issues ended. A dead member holds the switch up while a night is kept. | Holds |
 | [empty-nights](empty-nights.md) | A night that nobody files for is passed over, and then lapses. | It leaves no alert on. | Holds |
 | [filers-daily-job](filers-daily-job.md) | Members sign bulletins, from which a filer learns today's night and the listeners. | A filer's night is one command, with no name or address. | Holds |
+| [final-answers](final-answers.md) | One layer doubts the refusals of a node that is catching up. | A new route is covered by default. | Holds |
+| [nights-keep-their-own](nights-keep-their-own.md) | A node works out a night's earlier terms, and remembers past holidays. | No rule of the ledger had to change. | Holds |
+| [resolving-an-order](resolving-an-order.md) | An order is resolved once, and digests bind the answer to it. | What is stored is what was shown. | Holds |
 
 ## The node: threads, disk and memory
 
@@ -197,6 +201,10 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [buffer-pool](buffer-pool.md) | Large blocks come from one pool, and small ones from the system's allocator. | 2.3 s less CPU a night. The pool saved no memory, but dropping mimalloc saved 57 MiB. | Holds |
 | [wiping](wiping.md) | The allocator zeroes every block that is freed. | No figure stays in memory after a night, for 2% of its CPU. | Holds |
 | [readers](readers.md) | A part of a result is rendered once, and its readers share it. | 64 readers take a node to about 2 GiB, where eight took it past 4. | Holds |
+| [weighing-before-decoding](weighing-before-decoding.md) | A node counts a job's labels in its encoding, and refuses what its memory cannot hold. | A node of 512 MiB outlives terms of 4,000,000 labels. | Holds |
+| [asking-for-disk](asking-for-disk.md) | Lots are taken as they fit, and a write waits on a full disk. | A cold night of 800,000 cells peaked at 2,851 MiB in place of over 4,399. | Holds |
+| [sharing-the-spare-disk](sharing-the-spare-disk.md) | Each bank's records and deposits get a share of the spare disk. | By reasoning, t liars take at most three quarters of it. | Holds |
+| [mending-damage](mending-damage.md) | A table's type says whether its damage is mended, and the archive's index has a mirror. | One bad byte seldom stops a node. | Holds |
 
 ## Files, reports and approval
 
@@ -221,6 +229,11 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [long-reports](long-reports.md) | A report saves only its breaches, workbooks are written directly and shared, and a test run shortens its night. | A page of a million groups takes 0.6 s, and 64 workbooks 1.4 s in place of 238. | Holds |
 | [shared-chunks](shared-chunks.md) | The archive's long values share their chunks, and members keep an order's long tables once. | A night no longer stores its catalogue again, and a fixed register needs no publisher. | Holds |
 | [deposits](deposits.md) | A bank states its long tables' length in the log, and their holders cross into the next roster. | Restores after a change of roster lose no order, and a liar's tables take 1 GiB in place of 2. | Holds |
+| [guards-for-secret-keys](guards-for-secret-keys.md) | Each axis says whether a field could be its label, and a key that was respelled is refused. | Of 4,000 lists in cents with a total, one is read, where all were. | Holds |
+| [lasting-names](lasting-names.md) | A layout pins all of a name but its dates and totals. | Another column or sheet is refused. | Holds |
+| [meant-layouts](meant-layouts.md) | A book is filed only if all layouts that its sender may have meant agree. | One rule in place of many cases. | Holds |
+| [jobs-across-midnight](jobs-across-midnight.md) | A daily job's locked folder knows its night, and no night settles a filer's floor. | A retry stays with its night. | Holds |
+| [consent-rule](consent-rule.md) | Whether an output needs consent follows from the program's text. | No table can change the verdict. | Holds |
 
 ## Testing
 

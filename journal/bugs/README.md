@@ -1,6 +1,6 @@
 # Bugs
 
-Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the fixes, on real processes. Each entry says how one bug showed, its cause, the fix and its cost, or that it is still open.
+Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and then the fixes, on real processes. Each entry says how one bug showed, its cause, the fix and its cost, or that it is still open.
 
 | Entry | What went wrong |
 | --- | --- |
@@ -854,3 +854,173 @@ Models that wrote none of the code tested versions 0.2.0 and 0.4.0, and then the
 | [withdrawal-under-the-next-roster](withdrawal-under-the-next-roster.md) | A withdrawal that ran again under the next roster ended a later approval |
 | [withdrawn-book-has-no-audit-line](withdrawn-book-has-no-audit-line.md) | The withdrawal of a book had no line in the audit log |
 | [wrong-clock-lets-a-night-pass-a-timed-change](wrong-clock-lets-a-night-pass-a-timed-change.md) | A clock that was briefly wrong let a night pass a timed change |
+
+## Of version 0.6.0, and of its fixes
+
+| Entry | What went wrong |
+| --- | --- |
+| [absent-bank-lacked-older-tables](absent-bank-lacked-older-tables.md) | A bank that was down was not warned of older tables |
+| [backup-made-a-book-look-withdrawn](backup-made-a-book-look-withdrawn.md) | After a restore, a book that was never withdrawn was read with tomorrow's layout |
+| [bad-byte-in-a-shared-catalogue-stopped-every-start](bad-byte-in-a-shared-catalogue-stopped-every-start.md) | One bad byte in an old night's catalogue stopped the node at every start |
+| [bad-byte-in-the-index-stopped-the-node](bad-byte-in-the-index-stopped-the-node.md) | One bad byte in a short result or record stopped the node for good |
+| [certificate-subject-never-matched](certificate-subject-never-matched.md) | A subject that was copied as advised never matched its certificate |
+| [change-of-banks-stopped-a-series-unannounced](change-of-banks-stopped-a-series-unannounced.md) | A change of banks stopped a series, and nothing said so before |
+| [clock-ahead-ended-tokens](clock-ahead-ended-tokens.md) | A clock that was ahead by mistake ended tokens for good |
+| [confirmed-change-lacked-its-detail](confirmed-change-lacked-its-detail.md) | With two persons, the audit log omitted what was decided |
+| [consent-bank-names-a-peer](consent-bank-names-a-peer.md) | A bank named whose figure an output shows |
+| [consent-cap-has-no-warning](consent-cap-has-no-warning.md) | A cap against the total, or a bank's own bins, had no warning |
+| [consent-guards-and-filers](consent-guards-and-filers.md) | Weak guards, and filers, had no warning |
+| [consent-keep-hides-a-named-peer](consent-keep-hides-a-named-peer.md) | A keep and a query showed one named bank's figure |
+| [consent-mended-order-takes-the-book](consent-mended-order-takes-the-book.md) | Mending an order without consent let its open night take the book |
+| [consent-new-tables-show-books](consent-new-tables-show-books.md) | New tables published each bank's book |
+| [consent-no-warnings-before-tables](consent-no-warnings-before-tables.md) | A series that was set before its first publication had no warning |
+| [consent-one-bank-passes](consent-one-bank-passes.md) | Six programs with one bank's figure passed `approve --yes` (K217) |
+| [consent-own-copy-of-tables](consent-own-copy-of-tables.md) | An order was judged on the bank's own copy of the tables |
+| [consent-query-judged-on-blanks](consent-query-judged-on-blanks.md) | A daily query that named each bank's positions depended "on no bank's input" |
+| [consent-tables-of-ones](consent-tables-of-ones.md) | Made-up tables of ones hid an output |
+| [consent-top-picks-the-absent-bank](consent-top-picks-the-absent-bank.md) | `top` picked the bank that had missed another night |
+| [corrected-clock-revoked-tokens](corrected-clock-revoked-tokens.md) | Putting a slow clock right revoked valid tokens |
+| [counted-correction-was-too-late](counted-correction-was-too-late.md) | A filer was told that its counted correction was too late |
+| [crash-and-rotation-looked-like-tampering](crash-and-rotation-looked-like-tampering.md) | A crash and a rotation made an honest audit log fail for good |
+| [cut-off-member-called-a-revision-in-force](cut-off-member-called-a-revision-in-force.md) | `publish` said that a replaced revision was in force |
+| [damaged-terms-shut-a-bank-out](damaged-terms-shut-a-bank-out.md) | After damage to an open night's terms, the node refused its bank's book |
+| [expired-certificate-went-on-working](expired-certificate-went-on-working.md) | An expired client certificate went on working |
+| [extension-lost-at-a-change-of-banks](extension-lost-at-a-change-of-banks.md) | An extension was lost at a change of banks |
+| [failed-read-erased-a-kept-night](failed-read-erased-a-kept-night.md) | One failed read of a kept night's name erased its sound shares |
+| [fast-clock-spent-the-test-run](fast-clock-spent-the-test-run.md) | A clock that was ahead for a while failed the upgrade for everybody |
+| [filer-could-not-make-a-layout](filer-could-not-make-a-layout.md) | A filer on a program of one's own could not make its layout |
+| [filer-waited-for-a-night-that-could-not-open](filer-waited-for-a-night-that-could-not-open.md) | A filer waited without end for a night that could not open |
+| [filers-job-exited-4-before-the-switch](filers-job-exited-4-before-the-switch.md) | Before the switch, a filer's job exited 4 for a night that was open |
+| [filers-job-outwaited-its-day](filers-job-outwaited-its-day.md) | A filer's job waited for ever once its day had left the bulletins |
+| [filers-wrong-clock-chose-tomorrow](filers-wrong-clock-chose-tomorrow.md) | A filer's clock that was wrong at the start put today's book into tomorrow's night |
+| [floor-was-lost-through-release-6](floor-was-lost-through-release-6.md) | A filer's folder that passed to release 6 did not keep to its floor |
+| [forged-audit-line-passed](forged-audit-line-passed.md) | A forged line passed `audit verify` |
+| [formats-only-the-first-section](formats-only-the-first-section.md) | Only a number format's first section was looked at |
+| [gateway-could-not-read-its-card](gateway-could-not-read-its-card.md) | The gateway's service could not read a copied card |
+| [gateway-cut-a-slow-download](gateway-cut-a-slow-download.md) | A gateway cut off the end of a slow download |
+| [gateway-without-a-way-out-was-kept](gateway-without-a-way-out-was-kept.md) | A node stayed with a gateway that reached no bank |
+| [half-sent-record-blocked-recover](half-sent-record-blocked-recover.md) | A half-sent record kept `recover` from ever ending |
+| [healthy-nodes-stayed-in-a-failed-test-run](healthy-nodes-stayed-in-a-failed-test-run.md) | Healthy nodes stayed in a failed test run, and no quorum served |
+| [hidden-night-never-opened](hidden-night-never-opened.md) | A night that an outage or a test run hid never opened |
+| [idle-callers-used-up-the-files](idle-callers-used-up-the-files.md) | Idle callers made a node with 1,024 files exit |
+| [kept-night-crossed-from-the-first-build](kept-night-crossed-from-the-first-build.md) | A kept night crossed the switch from 0.5.0 with no gate |
+| [keys-case-beyond-ascii](keys-case-beyond-ascii.md) | Turkish, Greek and some German names miss their own capitals |
+| [keys-check-digits-never-issued](keys-check-digits-never-issued.md) | The check digits 00, 01 and 99 passed in an IBAN |
+| [keys-dates-and-lost-zeros](keys-dates-and-lost-zeros.md) | A key that a spreadsheet had made a date, or stripped of zeros, missed in silence |
+| [keys-drive-the-terminal](keys-drive-the-terminal.md) | A secret key's control codes reached the terminal |
+| [keys-floats-pass](keys-floats-pass.md) | Some floats passed as secret keys |
+| [keys-footer-skip-drops-rows](keys-footer-skip-drops-rows.md) | `--footer skip` dropped the last secret keys if their amounts were faulty |
+| [keys-lose-what-their-format-shows](keys-lose-what-their-format-shows.md) | A workbook's key lost the zeros and letters that its format shows |
+| [keys-numbers-stayed-on-a-stack](keys-numbers-stayed-on-a-stack.md) | The numbers of secret keys stayed on a node's stacks |
+| [keys-on-a-further-sheet](keys-on-a-further-sheet.md) | Secret keys on a further sheet or above the header were left out |
+| [keys-parts-joined-with-a-slash](keys-parts-joined-with-a-slash.md) | A key of two parts was written so that it read back as another |
+| [keys-register-loses-names](keys-register-loses-names.md) | `reader label` left out names on a further sheet or above the header |
+| [keys-total-row-becomes-a-key](keys-total-row-becomes-a-key.md) | A row of totals became a secret key |
+| [keys-utf8-under-an-old-encoding](keys-utf8-under-an-old-encoding.md) | A UTF-8 book under an older encoding got other keys |
+| [keys-warning-blames-the-catalogue](keys-warning-blames-the-catalogue.md) | A warning blamed the catalogue for rows that were set aside for their keys |
+| [kubernetes-service-had-no-certificate](kubernetes-service-had-no-certificate.md) | No client could use the Kubernetes Service for the API |
+| [latecomer-made-a-test-run-alone](latecomer-made-a-test-run-alone.md) | A node that was back during a test run then made one alone, and missed the switch |
+| [layout-encoding-dropped-by-clients](layout-encoding-dropped-by-clients.md) | `submit` ignored a layout's encoding if the bytes were also UTF-8 |
+| [layout-inferred-comma](layout-inferred-comma.md) | A sample's decimal commas made a later `1,500` into 1.50 |
+| [layout-pins-columns-by-position](layout-pins-columns-by-position.md) | A layout pinned columns with coded names only by their position |
+| [layout-pins-no-sheet-with-a-digit](layout-pins-no-sheet-with-a-digit.md) | A layout did not pin a sheet whose name had a digit |
+| [layout-row-taken-for-the-total-line](layout-row-taken-for-the-total-line.md) | A file that was cut after a row without a label passed `total-lines` |
+| [leaver-kept-the-positions-that-it-had](leaver-kept-the-positions-that-it-had.md) | A bank that left did not hand over the positions of a result that it already had |
+| [leaver-lost-its-breached-groups](leaver-lost-its-breached-groups.md) | With over 4,096 groups, a bank that left could not store its last positions in groups |
+| [listener-read-two-moments](listener-read-two-moments.md) | A restored member could call a filer a stranger |
+| [listing-kept-nights-ended-the-node](listing-kept-nights-ended-the-node.md) | After one bad byte, each `tidewater kept` ended the node |
+| [lost-orders-hid-an-open-night](lost-orders-hid-an-open-night.md) | After disks were lost in turn, a filer's job denied the series |
+| [mended-chunk-left-old-nights-lost](mended-chunk-left-old-nights-lost.md) | After a shared chunk was mended, older nights stayed lost |
+| [metrics-counted-a-screens-flags](metrics-counted-a-screens-flags.md) | The metrics gave the exact count of a screen's flags |
+| [name-led-into-a-private-network](name-led-into-a-private-network.md) | A member could point its host name into another bank's network |
+| [new-export-passed-for-the-next-days-book](new-export-passed-for-the-next-days-book.md) | A retry that exported its book again still went into the next night |
+| [new-holiday-ended-the-retries-of-a-night](new-holiday-ended-the-retries-of-a-night.md) | A new holiday ended the retries of a refused night |
+| [new-layout-stripped-the-labels](new-layout-stripped-the-labels.md) | After a change of layout, the daily job saved its hits without their keys and exited 0 |
+| [night-by-hand-has-no-floor](night-by-hand-has-no-floor.md) | A series' night that was approved by hand had no floor |
+| [no-relay-for-a-blocked-door](no-relay-for-a-blocked-door.md) | A bank whose door one member could not reach got no relay |
+| [no-tunnel-on-a-slow-path](no-tunnel-on-a-slow-path.md) | No tunnel opened on a path with round trips above five seconds |
+| [node-that-was-behind-refused-for-good](node-that-was-behind-refused-for-good.md) | A node that was catching up refused sound commands for good |
+| [one-407-blocked-every-address](one-407-blocked-every-address.md) | A proxy's 407 for one forbidden address stopped all dials |
+| [options-given-twice-or-split](options-given-twice-or-split.md) | A control total that was given twice was checked once, and a value could add lines to a layout |
+| [order-confirmed-before-it-is-complete](order-confirmed-before-it-is-complete.md) | A confirmation set an order on terms that were not shown |
+| [order-floor-resets-rights](order-floor-resets-rights.md) | A change of the floor reset the publisher's rights |
+| [order-keeps-a-removed-reader](order-keeps-a-removed-reader.md) | A reader and `--keep` stayed when the whole order was set again without them |
+| [order-keeps-its-short-text](order-keeps-its-short-text.md) | The same command gave one bank other terms (K223) |
+| [order-takes-terms-not-shown](order-takes-terms-not-shown.md) | `schedule set` took other terms than those that it had shown |
+| [order-until-agreed-moves-the-cutoff](order-until-agreed-moves-the-cutoff.md) | `--until-agreed` did not hold the old cut-off |
+| [outdated-node-could-never-stage](outdated-node-could-never-stage.md) | A node that missed the switch could never stage if its order failed the check |
+| [own-abs-passed-for-the-built-in](own-abs-passed-for-the-built-in.md) | A program's own `abs` passed for the built-in one |
+| [page-left-things-unsaid](page-left-things-unsaid.md) | The status page misled in twelve small ways |
+| [passing-read-fault-erased-sound-shares](passing-read-fault-erased-sound-shares.md) | A read fault that passed made a node erase its sound shares and log |
+| [password-refused-with-401](password-refused-with-401.md) | A new proxy password was never fetched after a 401 |
+| [past-holiday-became-a-missing-night](past-holiday-became-a-missing-night.md) | A past holiday became a missing night |
+| [policy-withheld-a-querys-masks](policy-withheld-a-querys-masks.md) | A policy withheld a query's masks |
+| [proxy-password-was-repeated](proxy-password-was-repeated.md) | A filer repeated a refused proxy password |
+| [publisher-status-lost-tonight](publisher-status-lost-tonight.md) | `publisher status --missing` named nobody after a change of terms |
+| [python-drops-keywords](python-drops-keywords.md) | Python dropped unknown keywords beside `program` |
+| [python-filer-left-last-nights-proof](python-filer-left-last-nights-proof.md) | Python's `Filer.night` left last night's files if tonight's book was missing |
+| [python-mark-vanished-between-two-looks](python-mark-vanished-between-two-looks.md) | Python's daily job raised `FileNotFoundError` beside another run |
+| [query-read-an-older-night-after-a-new-cutoff](query-read-an-older-night-after-a-new-cutoff.md) | After a new cut-off, a query read an older night in place of a missed one |
+| [query-waited-for-a-passed-over-night](query-waited-for-a-passed-over-night.md) | A query waited for a night that was passed over |
+| [query-waited-for-the-change-that-ended-its-night](query-waited-for-the-change-that-ended-its-night.md) | A query waited for the change that ended its night |
+| [receipt-outran-its-record-behind-a-backlog](receipt-outran-its-record-behind-a-backlog.md) | A receipt came before a quorum had its book's record |
+| [receipt-proved-an-anonymous-report](receipt-proved-an-anonymous-report.md) | A bank's receipt proved who wrote an anonymous report |
+| [recover-missed-a-result-that-was-due](recover-missed-a-result-that-was-due.md) | `recover` called a result lost that the bank would have discarded |
+| [recover-waited-at-an-outdated-node](recover-waited-at-an-outdated-node.md) | `recover` did not say that a restored node must stage the release |
+| [recover-waited-for-lost-tables](recover-waited-for-lost-tables.md) | `recover` never ended, and skipped the old nights, if an order's long tables were lost |
+| [rejected-request-took-effect](rejected-request-took-effect.md) | A request that had taken effect could be rejected |
+| [replaced-book-passed-the-audit](replaced-book-passed-the-audit.md) | A book that a correction had replaced passed the auditor's commands |
+| [replaced-job-stripped-the-labels](replaced-job-stripped-the-labels.md) | A replaced job overwrote the correction's labelled table with a bare one |
+| [report-showed-the-daily-query](report-showed-the-daily-query.md) | `report` showed the daily query, and no breach |
+| [reports-from-an-iterator-were-dropped](reports-from-an-iterator-were-dropped.md) | Anonymous reports that came from an iterator were not filed |
+| [requests-succeeded-without-a-line](requests-succeeded-without-a-line.md) | Requests succeeded with no audit line |
+| [restart-erased-a-book-after-damage](restart-erased-a-book-after-damage.md) | After damage, the advised restart erased the only copy of the bank's book |
+| [restart-forwent-the-indexs-space](restart-forwent-the-indexs-space.md) | A restart after a discard kept the index's space from the file system |
+| [restarts-put-off-a-late-night](restarts-put-off-a-late-night.md) | Restarts put off a late night |
+| [restored-filer-took-any-floor](restored-filer-took-any-floor.md) | A filer's folder that was restored from its first backup took any floor |
+| [retry-after-midnight-took-the-next-night](retry-after-midnight-took-the-next-night.md) | A retry after midnight filed the same book into the next night |
+| [returning-bank-missed-the-open-night](returning-bank-missed-the-open-night.md) | A bank that was down never joined tonight after a change of terms |
+| [room-approved-input-took-no-book](room-approved-input-took-no-book.md) | Approval took an input for which no book could be submitted |
+| [room-cold-night-passed-its-reserve](room-cold-night-passed-its-reserve.md) | A healthy cold night took more disk than approval reserved |
+| [room-dead-bank-filled-the-disks](room-dead-bank-filled-the-disks.md) | One dead or paused bank filled the others' disks, which ended their nodes |
+| [room-deposit-killed-a-small-node](room-deposit-killed-a-small-node.md) | One bank's long tables killed another bank's small node at every start |
+| [room-finished-night-killed-a-small-node](room-finished-night-killed-a-small-node.md) | A finished night with long terms killed a small node at every start |
+| [room-floor-stalled-an-approved-night](room-floor-stalled-an-approved-night.md) | The floor of free space stalled a night that had been approved |
+| [room-larger-ask-ended-an-order](room-larger-ask-ended-an-order.md) | Asking for a lot at its worst ended the nights of an order that had run |
+| [room-liars-records-filled-the-disk](room-liars-records-filled-the-disk.md) | Each liar could store about 5 GiB on every node, outside the budget |
+| [room-liars-restarted-an-honest-deposit](room-liars-restarted-an-honest-deposit.md) | Liars could end the search for an honest bank's tables again and again, and a start read every deposit |
+| [room-open-night-killed-a-small-node](room-open-night-killed-a-small-node.md) | A night that a quorum had opened killed a small node at every start |
+| [room-preview-killed-a-small-node](room-preview-killed-a-small-node.md) | A preview of a register killed a small node |
+| [room-process-limit-killed-a-node](room-process-limit-killed-a-node.md) | A node aborted under a process limit that approval called enough |
+| [room-publication-killed-small-nodes](room-publication-killed-small-nodes.md) | One unreviewed publication killed every small node, at each start |
+| [room-publication-passed-the-limit-of-cells](room-publication-passed-the-limit-of-cells.md) | An allowed publication took a night past 4,194,304 cells |
+| [room-publication-passed-the-limit-of-terms](room-publication-passed-the-limit-of-terms.md) | An allowed publication took a night's terms past 256 MiB |
+| [room-small-disk-never-got-its-turn](room-small-disk-never-got-its-turn.md) | A node with the disk for one night never ran the first sealed one |
+| [room-small-node-did-not-say-why-it-takes-no-book](room-small-node-did-not-say-why-it-takes-no-book.md) | A node that could not afford a night gave no reason for a missing receipt |
+| [roster-change-dropped-a-record-of-positions](roster-change-dropped-a-record-of-positions.md) | A change of roster right after a night dropped the record of its positions |
+| [running-job-gave-up-after-a-lost-disk](running-job-gave-up-after-a-lost-disk.md) | A running daily job exited 2 after a lost disk, although its order had never changed |
+| [saved-labels-keep-their-apostrophe](saved-labels-keep-their-apostrophe.md) | Saved labels kept the apostrophe that guards them in a spreadsheet |
+| [slow-relay-was-kept](slow-relay-was-kept.md) | Two members kept a very slow relay |
+| [spare-gateway-stopped-the-pod](spare-gateway-stopped-the-pod.md) | A spare gateway kept the pod from starting |
+| [spare-gateway-was-kept-for-good](spare-gateway-was-kept-for-good.md) | Restarting gateways that have spares stopped the consortium |
+| [staging-passed-a-bad-certificate](staging-passed-a-bad-certificate.md) | A certificate that had gone bad would stop a node only after the switch |
+| [stopped-python-filer-filed-anyway](stopped-python-filer-filed-anyway.md) | A filer's Python job that was stopped filed its book all the same |
+| [subtotals-with-ids-or-the-opposite-side](subtotals-with-ids-or-the-opposite-side.md) | Subtotals passed if they had ids like the trades', or the opposite side |
+| [switch-needed-more-disk-than-staging-checked](switch-needed-more-disk-than-staging-checked.md) | The switch needed more disk than `upgrade stage` checked |
+| [switch-read-every-nights-catalogue](switch-read-every-nights-catalogue.md) | Staging and the switch read each night's catalogue anew |
+| [table-overwrote-the-book](table-overwrote-the-book.md) | A result's table overwrote the bank's book of the same name |
+| [timed-out-token-lost-its-secret](timed-out-token-lost-its-secret.md) | A token that timed out ended the old secret, and nobody had the new one |
+| [trend-left-out-a-late-night](trend-left-out-a-late-night.md) | A trend left out a night that finished late |
+| [two-filers-jobs-erased-one-draft](two-filers-jobs-erased-one-draft.md) | A filer's job whose book counted exited 2 beside another |
+| [unfinished-change-lost-the-order](unfinished-change-lost-the-order.md) | A disk that was lost during `schedule holidays` took the confirmed order with it |
+| [unfinished-reseal-destroyed-a-record](unfinished-reseal-destroyed-a-record.md) | A disk that was lost during `recover --reseal` destroyed a confirmed record at every peer |
+| [unheard-book-took-a-new-layout](unheard-book-took-a-new-layout.md) | A repeated `submit` was read with a new layout after a lost disk |
+| [unit-could-not-open-the-guides-door](unit-could-not-open-the-guides-door.md) | The guide's door kept the packaged node from starting |
+| [unreviewed-filer-exited-1](unreviewed-filer-exited-1.md) | A filer that awaited its review exited 1 although its book counted |
+| [until-agreed-did-not-hold-the-layout](until-agreed-did-not-hold-the-layout.md) | `--until-agreed` did not keep the old layout, and a short was certified as a long |
+| [unused-gateway-refused-every-bank](unused-gateway-refused-every-bank.md) | A gateway that was not in use refused every bank |
+| [upload-behind-a-proxy-never-ended](upload-behind-a-proxy-never-ended.md) | Behind a proxy, a filer on a thin line starved its own upload |
+| [waiting-job-was-not-told-of-the-policy](waiting-job-was-not-told-of-the-policy.md) | A waiting job was never told that the policy held its book back |
+| [withdrawn-layout-came-back](withdrawn-layout-came-back.md) | After a lost disk, a book was read with the layout that the bank had withdrawn |
+| [workbook-writer-checks-no-lengths](workbook-writer-checks-no-lengths.md) | The workbook's writer checked neither a sheet's name nor a text's length |
+| [yesterdays-job-overwrote-todays-files](yesterdays-job-overwrote-todays-files.md) | Yesterday's job overwrote today's proof and report |
