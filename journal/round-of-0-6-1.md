@@ -1,0 +1,43 @@
+# The first bugs of 0.6.0: what 0.6.1 mends, and what it leaves
+
+Testers of 0.6.0 had shown 120 bugs on real processes. Version 0.6.1 mends those that need no new rule or stored format, so that it shares a roster with 0.6.0. All testers and readers here are models. [The bugs' index](bugs/README.md#of-version-060-and-of-its-fixes) has each bug.
+
+## Still open
+
+[The known issues](../docs/reference/known-issues.md) have the list. Five of its rows have no test: 216, 241, 250, 261 and 281. The tests of 209 and 260 check only an estimate. These smaller things have neither a row nor a test.
+
+| Area | What remains |
+| --- | --- |
+| Layouts | If 0.6.0 replaces an order's layout after a lost disk, a repeated `submit` still takes the new one. A layout of 0.6.0 from a dated sheet takes any dated sheet |
+| Filers | Eight leads, such as six waiting jobs that hold up a correction, and a holiday that leaves the last night's files in `--out` |
+| Consent | An approval by hand under 0.6.0 is not judged again. Some harmless queries now need `--allow-unaggregated` |
+| Damage | The header of the archive's index, its `owner` file and a sector that stays unreadable still stop a node. A renamed bank loses its results with its disk |
+| Orders | A node that has lost its disk forgets past holidays. An order that is cleared and set again forgets a missed night |
+| The audit log | A change whose line came late gets a second one at the next start. A backup brings back an older policy with no warning |
+| The manual | About half of its 36 contradictions were mended or reworded. The others were not gone through |
+| Slow members | Not begun |
+
+## Misses
+
+- **Sound files are refused more often than by 0.6.0:** 77 of 3,000 random books with titles and notes, where it refused none. All are lists of plain names with a line like `Entity,4711` outside the table.
+- **Some unchanged jobs stop at the upgrade** until one step is taken: layouts that ignore a numbered column, orders for programs that need consent, and filers' folders that never named a floor.
+- **A dead bank no longer fills the others' disks only because `approve` asks for more:** 899 MiB in place of 430, for 40,000 cells among four. On the old figure the night stalls, and no node ends.
+- **A node that cannot afford a night still submits no book.** It now says so at once, and the manual's promise is withdrawn.
+- The new checks of histories are tests of real processes, and no part of `lab history`, whose recorder cannot move the clock.
+
+## What the testers found
+
+| Testers | New bugs | Of the worst rank |
+| --- | --- | --- |
+| Three of 0.6.0: the core with a record of requests, the clients, and the operator's tools | 22 | 2 |
+| Five of the fixes | 24 | 12 |
+
+The record had 371 nights and queries, 276 faults and 18 changes of roster, with no wrong figure and no lost receipt.
+
+Three of the fixes had brought bugs of the worst rank. A layout ignored any new numbered column. A read that failed once made a node erase sound shares. Two refused confirmations let one person act alone. Each is mended, with a test.
+
+## Not run, and not read a second time
+
+- Most new tests ran once or twice before the full checks, and not three times under load. Some were never seen to fail without their fix, above all those of records and damage, and the Rust tests of the page and the audit log.
+- The testers' scripts mostly ran on builds from the middle of the work. Not all of their controls ran.
+- A series ran among nodes of both versions, which went forth and back. No cluster was used.
