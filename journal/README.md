@@ -182,7 +182,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [empty-nights](empty-nights.md) | A night that nobody files for is passed over, and then lapses. | It leaves no alert on. | Holds |
 | [filers-daily-job](filers-daily-job.md) | Members sign bulletins, from which a filer learns today's night and the listeners. | A filer's night is one command, with no name or address. | Holds |
 | [final-answers](final-answers.md) | One layer doubts the refusals of a node that is catching up. | A new route is covered by default. | Holds |
-| [nights-keep-their-own](nights-keep-their-own.md) | A node works out a night's earlier terms, and remembers past holidays. | No rule of the ledger had to change. | Holds |
+| [nights-keep-their-own](nights-keep-their-own.md) | A node works out a night's earlier terms. | No rule of the ledger had to change. | Holds. Past holidays need the ledger |
 | [resolving-an-order](resolving-an-order.md) | An order is resolved once, and digests bind the answer to it. | What is stored is what was shown. | Holds |
 
 ## The node: threads, disk and memory
@@ -267,6 +267,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [review-of-filers](review-of-filers.md) | Filers, their listener and their commands | A wiped member upgraded past their receipts, and a lying carrier could hold an upload for 22 minutes. | Fixed, and what it left in [filers-held-up](filers-held-up.md) |
 | [review-of-changed-tests](review-of-changed-tests.md) | Tests that were changed after they failed, or with a fix | One check had been loosened to hide a bug, and is strict again. | Three could be stricter |
 | [second-review-of-changed-tests](second-review-of-changed-tests.md) | Tests that were changed with later fixes | A larger estimate of disk had taken the pressure off seven tests, and the history check excused too much. | Strict again, but for the costs of two fixes |
+| [review-of-0-6-1](review-of-0-6-1.md) | Tests and limits that changed in 0.6.1 | Five tests were weaker, and three limits are bugs. | Two tests are strict again. The rest is open |
 | [review-of-release-5-tests](review-of-release-5-tests.md) | Tests that were changed for 0.4.0, and the history check with 17 members | Seven tests were weakened or lost, and none hid a bug. Two stories no longer hold. The check fails on 0.3.0, and found a token that was refused for good as its disk failed. | The seven are strict again, and the refusal is fixed |
 | [review-of-release-6-tests](review-of-release-6-tests.md) | Tests that were changed late for 0.4.0, and for 0.5.0 | Several checks and excuses had outlived their causes. | Most are mended, and the entry names the rest |
 | [review-of-release-7](review-of-release-7.md) | The first changes for 0.6.0, and the tests that changed with them | A bank that had left under release 5 could not start release 7. | Fixed, and the entry names what to watch |

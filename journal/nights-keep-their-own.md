@@ -19,10 +19,10 @@ A bank whose new order also changes the publisher or its rights cannot rebuild t
 | --- | --- |
 | `publish` adds the past holidays by itself | A retry after midnight would sign other contents under the same revision, which is equivocation |
 | Nodes add them to the holidays that they grant | A quorum must find the same, so a mixed roster could check no version |
-| Each node remembers them | Chosen. Banks could already differ on which nights were missed, and the ledger settles that |
+| Each node remembers them | Built, and taken out again |
 
-The node remembers future holidays too, so that its engine needs no news at the moment of a review.
+We guessed that the ledger would settle a difference on which nights were missed. It does not. The nights that a session reads are part of its terms, so two nodes of each version approved different terms, and the session never opened. A tester showed this, and the same for an order that kept its missed nights under a new cut-off. Both fixes were undone, since a night that never opens is worse than either bug.
 
 ## What waits for the next release
 
-The ledger should keep its opened nights across new terms, and past holidays across a review. The last night's publication is the only one that a node can work out alone.
+The ledger should keep its opened nights across new terms, past holidays across a review, and missed nights across a new cut-off. The last night's publication is the only one that a node can work out alone.

@@ -12,9 +12,10 @@ Testers of 0.6.0 had shown 120 bugs on real processes. Version 0.6.1 mends those
 | Filers | Eight leads, such as six waiting jobs that hold up a correction, and a holiday that leaves the last night's files in `--out` |
 | Consent | An approval by hand under 0.6.0 is not judged again. Some harmless queries now need `--allow-unaggregated` |
 | Damage | The header of the archive's index, its `owner` file and a sector that stays unreadable still stop a node. A renamed bank loses its results with its disk |
-| Orders | A node that has lost its disk forgets past holidays. An order that is cleared and set again forgets a missed night |
+| Orders | If the disk is lost before an order has reached the others, `schedule set` at the same revision says to wait for good. Its message names the way out, a higher revision |
 | The audit log | A change whose line came late gets a second one at the next start. A backup brings back an older policy with no warning |
 | The manual | About half of its 36 contradictions were mended or reworded. The others were not gone through |
+| Tests and limits | [A second reader](review-of-0-6-1.md) found three tests that are still weaker than before, and three rows of the limits that are bugs |
 | Slow members | Not begun |
 
 ## Misses
@@ -30,11 +31,11 @@ Testers of 0.6.0 had shown 120 bugs on real processes. Version 0.6.1 mends those
 | Testers | New bugs | Of the worst rank |
 | --- | --- | --- |
 | Three of 0.6.0: the core with a record of requests, the clients, and the operator's tools | 22 | 2 |
-| Five of the fixes | 24 | 12 |
+| Six of the fixes | 27 | 14 |
 
-The record had 371 nights and queries, 276 faults and 18 changes of roster, with no wrong figure and no lost receipt.
+The record had 371 nights and queries, 276 faults and 18 changes of roster, with no wrong figure and no lost receipt. A record of the mended build had 103 nights and queries, and passed its 7,001 checks.
 
-Three of the fixes had brought bugs of the worst rank. A layout ignored any new numbered column. A read that failed once made a node erase sound shares. Two refused confirmations let one person act alone. Each is mended, with a test.
+Three of the fixes had brought bugs of the worst rank. A layout ignored any new numbered column. A read that failed once made a node erase sound shares. Two refused confirmations let one person act alone. Each is mended, with a test. Two more split a roster of both versions, and [were undone](nights-keep-their-own.md#past-holidays).
 
 ## Not run, and not read a second time
 

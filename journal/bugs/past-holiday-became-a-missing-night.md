@@ -6,6 +6,6 @@
 
 **Cause.** The ledger has only today's list, and the node applied it to the past.
 
-**Fix.** The node saves the holidays that it has seen in force, in a table that 0.6.0 ignores. One whose cut-off has passed stays a holiday, unless that day has had a night. A node that has lost its disk since knows only today's list, as before, and its bank joins the query that the others open. [The options](../nights-keep-their-own.md).
+**Not fixed.** It is known issue 302. A fix inside each node made the two versions approve different terms, so that a roster with two of each opened nothing. It was undone, and the ledger must keep this in the next release. [The options](../nights-keep-their-own.md).
 
 **Test.** `test_a_holiday_that_has_passed_stays_one_under_a_list_that_lacks_it`.

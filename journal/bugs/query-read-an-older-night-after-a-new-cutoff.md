@@ -6,6 +6,6 @@
 
 **Cause.** Only the order knows of a night that nobody approved, and any change of its cut-off or days made it forget all before that moment.
 
-**Fix.** An order keeps the past nights that the order before it had under the same names, if their cut-offs had passed. The rule for past holidays was a case of this one. An order that is cleared first, or whose nights get other times in their names, still starts afresh.
+**Not fixed.** It is known issue 301. A fix inside each node made the two versions approve different terms, so that a roster with two of each opened nothing. It was undone, and the ledger must keep this in the next release. [The options](../nights-keep-their-own.md).
 
-**Test.** `test_a_query_reads_no_older_night_in_place_of_one_that_was_missed_under_another_cutoff`, and `a_missed_night_stays_missed_under_a_new_cutoff_and_no_other_becomes_so`.
+**Test.** `test_a_query_reads_no_older_night_in_place_of_one_that_was_missed_under_another_cutoff`.

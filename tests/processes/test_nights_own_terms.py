@@ -86,6 +86,7 @@ def test_so_is_a_bank_that_was_down_for_two_nights(series: Series) -> None:
     expect(warns_after_an_absence(series, 2), "the first night has no warning")
 
 
+@known_issue("302: the ledger keeps only the present list of holidays")
 def test_a_holiday_that_has_passed_stays_one_under_a_list_that_lacks_it(series: Series) -> None:
     write = series.consortium.write
     series.follow(*series.consortium.clearing, "--allow", "limits,holidays")
@@ -100,9 +101,11 @@ def test_a_holiday_that_has_passed_stays_one_under_a_list_that_lacks_it(series: 
     series.clock.set(CUTOFF + 7200, series.nodes)
     after = scheduled(series.alder)
     # The holiday that had yet to come is withdrawn.
-    assert (after["missing"], after["name"]) == (None, "n-2030-01-02")
+    assert after["name"] == "n-2030-01-02"
+    expect(after["missing"] is None, "the past holiday counts as a missing night")
 
 
+@known_issue("301: an order with a new cut-off forgets the nights that were missed")
 def test_a_query_reads_no_older_night_in_place_of_one_that_was_missed_under_another_cutoff(
     series: Series,
 ) -> None:
@@ -113,7 +116,8 @@ def test_a_query_reads_no_older_night_in_place_of_one_that_was_missed_under_anot
     series.order(*consortium.clearing, *KEEPING, cutoff=CUTOFF - 1800)
     query = [*program(consortium, LAST), "--read-last", 1, "--of", "n", "--yes"]
     everyone(series.nodes, "approve", "q", *query)
-    assert {row["net"] for row in rows(series.alder, "q", "out")} == {None}
+    nets = {row["net"] for row in rows(series.alder, "q", "out")}
+    expect(nets == {None}, "the query has the figures of an older night")
 
 
 def test_a_series_does_not_wait_for_a_night_that_nobody_has_filed_for(

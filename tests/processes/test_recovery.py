@@ -245,6 +245,7 @@ def test_the_nodes_key_alone_opens_nothing(consortium: Consortium) -> None:
 
     def has_anything() -> bool:
         proof = alder.run("receipt", "monday", "--proof", consortium.root / "again.json")
+        assert proof.returncode in (0, 3), proof
         return proof.returncode == 0 or any(own for *_, own in positions(alder, "monday"))
 
     (own_key,) = (alder.folder / "keys").glob("*.key")

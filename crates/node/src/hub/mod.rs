@@ -79,8 +79,6 @@ impl Hub {
         };
         let documents = archive.transact(store::all)?;
         view.change_orders(|none| *none = documents);
-        Arc::make_mut(&mut view.orders.for_engine).seen_holidays =
-            archive.transact(|disk| store::SEEN_HOLIDAYS.salvage(disk, &()))?.unwrap_or_default();
         let view = watch::Sender::new(view);
         let end = watch::Sender::new(None);
         let ending = end.clone();

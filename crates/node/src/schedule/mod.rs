@@ -7,7 +7,6 @@ mod consent;
 mod copies;
 mod endings;
 pub(crate) mod floor;
-mod holidays;
 mod host;
 mod inherited;
 mod keeping;
@@ -45,7 +44,6 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         drop(orders::erase_spent(&hub).await);
         let view = hub.view();
         drop(endings::save(&hub, &view, std::mem::take(&mut is_first)).await);
-        drop(holidays::save(&hub).await);
         log_versions(&view, &mut versions);
         let has_news = |new: &NodeView| {
             new.engine.last_ended != view.engine.last_ended

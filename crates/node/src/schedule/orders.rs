@@ -33,8 +33,7 @@ impl NodeView {
         let all = self.orders.documents.iter();
         let documents = all.map(|(digest, order)| (*digest, order.for_engine().into())).collect();
         let interrupted = self.fates.keys().cloned().collect();
-        let seen_holidays = self.orders.for_engine.seen_holidays.clone();
-        self.orders.for_engine = Orders { documents, interrupted, seen_holidays }.into();
+        self.orders.for_engine = Orders { documents, interrupted }.into();
     }
 
     /// The bank's last decision on a prefix, in the ledger or on its way there.
@@ -74,10 +73,11 @@ impl NodeView {
 
     /// An order with its series' holidays on its calendar.
     pub fn with_holidays(&self, order: &Arc<Standing>) -> Arc<Standing> {
-        let published_holidays = self.order_view().published_holidays(&order.for_engine());
-        match published_holidays.is_empty() {
-            true => order.clone(),
-            false => Standing { published_holidays, ..Standing::clone(order) }.into(),
+        match self.followed(order).map(|series| series.holidays()).filter(|it| !it.is_empty()) {
+            Some(published_holidays) => {
+                Standing { published_holidays, ..Standing::clone(order) }.into()
+            }
+            None => order.clone(),
         }
     }
 

@@ -103,7 +103,10 @@ impl JobSource {
                     // It may be this very order.
                     if revision == standing.revision {
                         let cause = format!("this bank has an order at revision {revision}");
-                        refusal = Problem::new(Code::NotYet, format_args!("{cause}. {lack}"));
+                        refusal = Problem::new(
+                            Code::NotYet,
+                            format_args!("{cause}. {lack}. If it was lost, give a higher revision"),
+                        );
                     }
                 }
                 return Err(refusal);

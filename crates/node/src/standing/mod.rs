@@ -52,7 +52,7 @@ pub(crate) struct Standing {
     pub timetable: Timetable,
     /// When the bank set it.
     pub set_unix_ms: u64,
-    /// Since when the prefix has had nights of these names. A night is missing only after that.
+    /// Since when the prefix has had these cut-offs. A night is missing only after that.
     pub since_unix_ms: u64,
     /// With a publisher it may have no tables.
     pub job: Arc<Job>,
@@ -204,21 +204,17 @@ impl Standing {
     /// The same order, as set at this time in place of any earlier one of its prefix.
     pub fn set_at(self, now_unix_ms: u64, earlier: Option<&Self>) -> Self {
         let alike = earlier.filter(|earlier| {
-            let [old, new] = [earlier, &self].map(|order| order.calendar().times);
-            // Only then do its nights keep their names.
-            old == new || old.len() == 1 && new.len() == 1
+            let old = &earlier.timetable;
+            let new = &self.timetable;
+            old.cutoff == new.cutoff && old.days == new.days
         });
         let since_unix_ms = alike.map_or(now_unix_ms, |it| it.since_unix_ms.min(now_unix_ms));
-        // A night that the earlier order has not had by now is not missing, as on a holiday that the new list lacks.
+        // A holiday that has passed stays one, although the new list lacks it.
         let now_s = now_unix_ms / 1000;
         let past = self.due_between(now_s.saturating_sub(LOOK_BACK_S), now_s).into_iter();
         let mut past = past.filter(|night| night.cutoff_unix_s <= now_s);
-        let has_had = |name: &str| {
-            let old = alike.and_then(|earlier| earlier.named(name));
-            old.is_some_and(|it| (since_unix_ms / 1000 + 1..=now_s).contains(&it.cutoff_unix_s))
-        };
-        let unowed = past.rfind(|night| !has_had(&night.name));
-        let since_unix_ms = since_unix_ms.max(unowed.map_or(0, |it| it.cutoff_unix_s * 1000));
+        let holiday = past.rfind(|night| alike.is_some_and(|it| it.named(&night.name).is_none()));
+        let since_unix_ms = since_unix_ms.max(holiday.map_or(0, |it| it.cutoff_unix_s * 1000));
         Self { set_unix_ms: now_unix_ms, since_unix_ms, ..self }
     }
 
@@ -386,17 +382,6 @@ mod tests {
         assert!(!is_night("05-1700", Some(4 * 24 + 16)));
         // Its lead may have been a whole day.
         assert!(is_night("04-0000", Some(72)) && !is_night("04-0100", Some(73)));
-    }
-
-    #[test]
-    fn a_missed_night_stays_missed_under_a_new_cutoff_and_no_other_becomes_so() {
-        let first = set_at_hour(order("17:00 UTC").unwrap(), 6, None);
-        let owed = |hour| {
-            let moved = set_at_hour(order("10:00 UTC").unwrap(), hour, Some(&first));
-            let past = moved.due_between(moved.since_unix_ms / 1000, hour * HOUR_S);
-            past.iter().filter(|night| night.cutoff_unix_s <= hour * HOUR_S).count()
-        };
-        assert_eq!([12, 18, 24 + 18].map(owed), [0, 1, 2]);
     }
 
     #[test]

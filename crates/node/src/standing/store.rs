@@ -1,17 +1,10 @@
 //! Standing orders in the archive, by their digests. Only the ledger says which of them is in force.
 
 use super::{Documents, Standing};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::sync::Arc;
 use tidewater_base::{Digest, Disk, Mendable, Table};
-use tidewater_protocol::series::Day;
 
 pub(crate) const DOCUMENTS: Table<Digest, Standing, Mendable> = Table::secret("order-documents", 1);
-/// By prefix, the published holidays that this node has seen in force of late.
-pub(crate) const SEEN_HOLIDAYS: Table<(), BTreeMap<String, BTreeSet<Day>>, Mendable> =
-    Table::public("seen-holidays", 1);
 
 pub(crate) fn all(disk: &mut dyn Disk) -> Documents {
     let digests = DOCUMENTS.keys(disk);
@@ -20,4 +13,4 @@ pub(crate) fn all(disk: &mut dyn Disk) -> Documents {
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(DOCUMENTS), table(SEEN_HOLIDAYS));
+tidewater_golden::pin!(table(DOCUMENTS));

@@ -1,10 +1,7 @@
 //! What a node and its engine tell each other of standing orders.
 
 use super::order::StandingOrder;
-use crate::{
-    Proposal, Resources,
-    series::{Day, Fixed},
-};
+use crate::{Proposal, Resources, series::Fixed};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -18,8 +15,6 @@ pub struct Orders {
     pub documents: BTreeMap<Digest, Arc<StandingOrder>>,
     /// The sessions that an upgrade has interrupted on this disk. The ledger may not list them.
     pub interrupted: BTreeSet<String>,
-    /// By prefix, the holidays that this node has seen in force of late. The ledger has only today's list.
-    pub seen_holidays: BTreeMap<String, BTreeSet<Day>>,
 }
 
 /// What only the engine's host can do for an order. Each call is part of a chore, and so may take long.

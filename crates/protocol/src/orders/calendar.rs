@@ -103,7 +103,7 @@ impl Calendar {
 
     /// A day's cut-offs and their sessions' names, in order. A time that the clocks skip comes an hour
     /// later, unless another is there, and one that they repeat comes the first time.
-    pub(super) fn on(&self, date: Date) -> BTreeMap<u64, String> {
+    fn on(&self, date: Date) -> BTreeMap<u64, String> {
         let session = |time: &Time| {
             let cutoff = self.zone.to_timestamp(date.to_datetime(*time)).ok()?;
             let named_time = (self.times.len() > 1).then_some(*time);

@@ -9,7 +9,7 @@ use crate::{
     decisions::{Decision, Subject},
     series::{Day, Series, Signer},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use tidewater_base::{Identity, Revision};
 
 /// The results that a bank has, of this roster and of earlier ones.
@@ -94,31 +94,12 @@ impl<'a> OrderView<'a> {
         );
         shown.sort_by_key(|order| (self.is_newest(order), order.set_unix_ms));
         let with_holidays = |order: &StandingOrder| {
-            let published = self.published_holidays(order);
+            let published = self.followed(order).map(Series::holidays).unwrap_or_default();
             let mut order = order.clone();
             order.calendar.holidays.extend(published.into_iter().map(Day::date));
             (order.prefix().to_owned(), order)
         };
         shown.into_iter().map(|order| with_holidays(order)).collect()
-    }
-
-    /// The holidays of an order's series. One that has passed stays one, although a later list lacks it, unless that
-    /// day has had a night after all.
-    pub fn published_holidays(&self, order: &StandingOrder) -> BTreeSet<Day> {
-        let mut holidays = self.followed(order).map(Series::holidays).unwrap_or_default();
-        let Some(seen) = self.orders.seen_holidays.get(order.prefix()) else { return holidays };
-        let t = self.identity.map_or(0, |identity| identity.committee().t());
-        let was_held = |name: &String| {
-            self.has_run(name)
-                || self.status.ran_earlier(name)
-                || self.status.series.decisions.expected(t).any(|expected| expected == name)
-        };
-        let stays = |day: &Day| {
-            let nights = order.calendar.on(day.date());
-            nights.iter().all(|(cutoff_s, name)| *cutoff_s <= self.now_s && !was_held(name))
-        };
-        holidays.extend(Vec::from_iter((seen - &holidays).into_iter().filter(stays)));
-        holidays
     }
 
     /// The series of a prefix, if the ledger has one.

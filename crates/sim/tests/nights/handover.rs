@@ -161,7 +161,7 @@ fn members_that_compare_a_flood_of_records_on_very_slow_links_fall_quiet_in_time
     const SEED: u64 = 8_520_142;
     let n = Scenario::draw(SEED, Mix::All, 4..=5).committee.n;
     // About one timing in three shows it, and any change to the messages shifts which.
-    for dice in 3..24 {
+    for dice in 0..24 {
         let epoch = |at: u64| {
             let drawn = Scenario::draw(4 * SEED + at, Mix::All, n..=n);
             Scenario { seed: drawn.seed + 800 * dice * u64::from(at == 1), ..drawn }

@@ -28,7 +28,6 @@ const SALVAGED: &[&str] = &[
     "result-cutoff",
     "result-reading",
     "sealed-book",
-    "seen-holidays",
     "stand-in-positions",
 ];
 /// The bytes that are copied between two commits.
