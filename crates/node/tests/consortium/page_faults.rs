@@ -180,7 +180,9 @@ fn each_card_says_what_would_change_and_gives_a_command_that_works() {
     let anna = Client::for_token(&bank.folder, &secret);
     assert_eq!(code(anna.approve(&clearing("later", CATALOGUE))), Code::Unconfirmed);
     let details = bank.client().confirmations().unwrap().remove(0).details;
-    browser.shows("#proposals", details.lines().next().unwrap().trim());
+    // The page shows a run of spaces as one.
+    let words = Vec::from_iter(details.lines().next().unwrap().split_whitespace());
+    browser.shows("#proposals", &words.join(" "));
 }
 
 #[test]
