@@ -37,8 +37,23 @@ The record had 371 nights and queries, 276 faults and 18 changes of roster, with
 
 Three of the fixes had brought bugs of the worst rank. A layout ignored any new numbered column. A read that failed once made a node erase sound shares. Two refused confirmations let one person act alone. Each is mended, with a test. Two more split a roster of both versions, and [were undone](nights-keep-their-own.md#past-holidays).
 
+## What the fixes cost
+
+Four nodes ran `lab night --generate` on loopback, on one machine with 32 cores, three times for each version in turn. The figures are medians, with their ranges.
+
+| Seconds | 0.6.0 | 0.6.1 |
+| --- | --- | --- |
+| A night of 400,000 cells | 7.37 (7.15 to 8.49) | 7.69 (7.49 to 7.74) |
+| Of that, after the cut-off | 0.357 (0.355 to 0.377) | 0.419 (0.414 to 0.509) |
+| A night of 500 cells | 0.395 (0.381 to 0.448) | 0.437 (0.397 to 0.505) |
+| `check` of 1,000,000 rows | 1.25 (1.12 to 1.40) | 1.26 (1.18 to 1.53) |
+
+The time after the cut-off is a miss. It is lost before the seal, where nodes wait longer for the disk. The index's mirror is the likely cause, but was not timed alone. Reading 30,000 secret keys takes 24 to 37% longer. More banks, slow disks, filers and gateways were not timed.
+
 ## Not run, and not read a second time
 
 - Most new tests ran once or twice before the full checks, and not three times under load. Some were never seen to fail without their fix, above all those of records and damage, and the Rust tests of the page and the audit log.
 - The testers' scripts mostly ran on builds from the middle of the work. Not all of their controls ran.
+- The last full checks failed two tests of the page. After their fixes, only the tests of Rust that use the page and the checks of links ran again.
+- No tester saw the fixes of what the testers of the fixes had found, nor those of the page.
 - A series ran among nodes of both versions, which went forth and back. No cluster was used.

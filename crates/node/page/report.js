@@ -72,6 +72,15 @@ function drawOnly(message) {
   byId("paging").hidden = true;
 }
 
+// The node refuses to search a session that has no report, whose warnings must still be shown.
+async function askReport(url, query) {
+  return ask(`${url}?${new URLSearchParams(query)}`).catch(async (error) => {
+    const plain = error.code === "invalid" && await ask(`${url}?limit=1`);
+    if (!plain || plain.tally) throw error;
+    return plain;
+  });
+}
+
 async function load(wanted) {
   const mine = ++newestAsk;
   // A place in other rows means nothing in these.
@@ -80,9 +89,9 @@ async function load(wanted) {
   byId("findings").ariaBusy = "true";
   try {
     const [url, query] = [path(""), { ...filters(), offset: from, limit: pageRows() }];
-    const chosen = await ask(`${url}?${new URLSearchParams(query)}`);
+    const chosen = await askReport(url, query);
     const widens = chosen.matching === 0 && Object.values(chosen.elsewhere ?? {}).some(Boolean);
-    const report = widens ? await ask(`${url}?${new URLSearchParams({ ...query, show: "all" })}`) : chosen;
+    const report = widens ? await askReport(url, { ...query, show: "all" }) : chosen;
     if (mine !== newestAsk) return;
     const hasTurned = selection === drawnFor && from !== offset;
     [offset, drawnFor, isWidened] = [from, selection, widens];

@@ -257,16 +257,23 @@ fn tonight_is_on_the_first_screen_from_approval_to_a_late_correction() {
     consortium.banks[0].numbered(2).submit_csv("night-2", &book("bolt-fx,1\n"), None).unwrap();
     browser.shows("#tonight", "the correction does not count yet");
     browser.shows("#notices", "Down or lying: bank-001, bank-002, bank-003");
-    // This is the node's answer between the seal and the result, which is too short to catch.
+    // These are the node's answers for a book that was interrupted, and then between the seal and the result.
     browser.script(
         "const real = window.fetch;
         window.fetch = async (path, options) => {
           const response = await real(path, options);
+          if (window.isSealed && path.startsWith('v1/status')) {
+            const status = await response.json();
+            status.sessions.forEach((night) => { night.phase = 'evaluating'; });
+            return Response.json(status, response);
+          }
           if (!path.endsWith('night-2/book')) return response;
           const book = await response.json();
           return Response.json({ ...book, later: { ...book.later, state: 'late' } }, response);
         };",
     );
+    browser.shows("#tonight", "submit revision 2 again");
+    browser.script("window.isSealed = true");
     browser.shows("#tonight .bad", "Too late");
     browser.shows("#tonight", "revision 2 does not count");
 
