@@ -53,7 +53,7 @@ The time after the cut-off is a miss. It is lost before the seal, where nodes wa
 ## Not run, and not read a second time
 
 - Most new tests ran once or twice before the full checks, and not three times under load. Some were never seen to fail without their fix, above all those of records and damage, and the Rust tests of the page and the audit log.
-- The testers' scripts mostly ran on builds from the middle of the work. Not all of their controls ran.
+- The testers' 122 scripts ran on the final code, 24 at a time and without their controls, and 108 held. Nine show open bugs: known issues 230, 302, 280, 203 and 212, and the four of slow members. Three need steps that the product now refuses, and one was cut off. One filer's job had no receipt within 60 s, for a cause that was not found, and its script held when it ran alone.
 - The last full checks failed two tests of the page. After their fixes, only the tests of Rust that use the page and the checks of links ran again.
 - No tester saw the fixes of what the testers of the fixes had found, nor those of the page.
 - A series ran among nodes of both versions, which went forth and back. No cluster was used.
