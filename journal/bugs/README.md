@@ -384,6 +384,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [suffix-reads-as-a-time](suffix-reads-as-a-time.md) | A side run whose suffix read as a time became last night |
 | [summary-warnings-stop-no-approval](summary-warnings-stop-no-approval.md) | `unless_warned` approved a program whose summary had warnings |
 | [test-approved-before-the-offer-came](test-approved-before-the-offer-came.md) | A test approved a past night at a bank that had not heard of it |
+| [test-read-half-of-a-prompt](test-read-half-of-a-prompt.md) | A test read half of a prompt, so CI refused a hand-in |
 | [tests-expiry-waited-for-the-newest-only](tests-expiry-waited-for-the-newest-only.md) | The test of discarded results failed once in a hundred runs |
 | [tests-recorder-could-not-upgrade-a-stranded-bank](tests-recorder-could-not-upgrade-a-stranded-bank.md) | The history check could not upgrade a bank that the others had left behind |
 | [tests-recorder-named-a-past-cut-off](tests-recorder-named-a-past-cut-off.md) | The history check blamed the node for two mistakes of its own |

@@ -342,10 +342,13 @@ def test_a_doubtful_currency_needs_a_confirmation(node: Client, tmp_path: Path) 
         keyboard, terminal = os.openpty()
         os.write(keyboard, answer)
         asked = subprocess.run(command, stdin=terminal, stderr=terminal, check=False)
-        assert b"[y/N]" in os.read(keyboard, 4096)
+        os.close(terminal)
+        # A terminal hands its output over in pieces. Reading past the last one raises an error.
+        shown = b""
+        while b"[y/N]" not in shown:
+            shown += os.read(keyboard, 4096) or pytest.fail(shown.decode())
         assert (asked.returncode, out.exists()) == (code, code == 0)
         os.close(keyboard)
-        os.close(terminal)
     assert run([*command, "--yes"]).returncode == 0
     assert new(columns={"amount": "Amount (loonies)"}, confirmed=True)[0].net == 500
 
