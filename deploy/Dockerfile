@@ -1,7 +1,7 @@
 # An image of a package, with each release that it has. Its root can be read-only.
 #
 #     deploy/package
-#     docker build --file deploy/Dockerfile --tag tidewater:0.6.1 target/package
+#     docker build --file deploy/Dockerfile --tag tidewater:0.7.0 target/package
 #
 # The base needs a C library that is no older than that of the host which built the package.
 ARG BASE=debian:trixie-slim

@@ -28,7 +28,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: gateway
-          image: tidewater:0.6.1
+          image: tidewater:0.7.0
           args: ["--json", "gateway", "--card", "/etc/tidewater/card.json", "--listen", "0.0.0.0:7400", "--inside", "0.0.0.0:8443"]
           securityContext:
             allowPrivilegeEscalation: false
