@@ -1,8 +1,8 @@
-"""Records the folders in `converted/`: `convert.py TIDEWATER FIRST_PORT [CASE...]`.
+"""Records the folders in `converted/`: `convert.py CONVERTER LAST FIRST_PORT [CASE...]`.
 
-TIDEWATER is the released binary of release 6, which is the converter. It upgrades some recorded
-consortia of the first four releases, and their ledger then chooses release 7. The Rust tests start
-from there, and so need no released binary. A script stands in for release 7, so they sign the
+CONVERTER and LAST are the released binaries of releases 6 and 7. They upgrade some recorded
+consortia of the first four releases, whose ledger then chooses release 8. The Rust tests start
+from there, and so need no released binary. A script stands in for release 8, so they sign the
 change again with this build's rulebook.
 """
 
@@ -23,7 +23,7 @@ CASES = [
     *(f"{release}settled" for release in ["", "second-", "third-", "fourth-"]),
     *["third-midnight", "third-netting", "third-filers", "fourth-filers"],
 ]
-MANIFEST = {"release": 7, "rulebook": "07" * 32, "version": "0.6.0", "clients_from": 6}
+MANIFEST = {"release": 8, "rulebook": "08" * 32, "version": "0.7.0", "clients_from": 7}
 STAND_IN = f"""#!/bin/sh
 case "$2" in
 probe) cat >/dev/null; echo '{json.dumps(MANIFEST)}';;
@@ -32,12 +32,13 @@ esac
 """
 
 
-def install(binary: str, lib: Path) -> str:
-    for release in "67":
+def install(binaries: list[str], lib: Path) -> str:
+    for release in "678":
         (lib / release).mkdir(0o755)
-    (lib / "7/tidewater").write_text(STAND_IN)
-    (lib / "7/tidewater").chmod(0o755)
-    return str(shutil.copy(binary, lib / "6/tidewater"))
+    (lib / "8/tidewater").write_text(STAND_IN)
+    (lib / "8/tidewater").chmod(0o755)
+    shutil.copy(binaries[1], lib / "7/tidewater")
+    return str(shutil.copy(binaries[0], lib / "6/tidewater"))
 
 
 def prepare(c: Consortium, first_port: int) -> None:
@@ -54,6 +55,13 @@ def prepare(c: Consortium, first_port: int) -> None:
         path.write_text(f"may_interrupt = {json.dumps(names)}\n{text}[addresses]\n{addresses}")
 
 
+def choose(c: Consortium, release: int, revision: int) -> None:
+    c.each(BANKS, "upgrade", "stage", str(release))
+    now = time.strftime("%FT%TZ", time.gmtime())
+    options = ["--at", now, "--need", "4", "--force", "--revision", str(revision)]
+    c.each(BANKS, "upgrade", "approve", str(release), *options)
+
+
 def convert(c: Consortium, case: str, first_port: int) -> None:
     with tarfile.open(HERE / f"{case}.tar.xz") as tar:
         tar.extraction_filter = getattr(tarfile, "fully_trusted_filter", None)
@@ -63,17 +71,18 @@ def convert(c: Consortium, case: str, first_port: int) -> None:
     c.start(BANKS)
     # For the imports of orders and tokens, and for the records.
     time.sleep(5)
-    c.each(BANKS, "upgrade", "stage", "7")
-    now = time.strftime("%FT%TZ", time.gmtime())
-    c.each(BANKS, "upgrade", "approve", "7", "--at", now, "--need", "4", "--force")
+    choose(c, 7, 1)
+    c.each(BANKS, "upgrade", "wait", "7")
+    c.each(BANKS, "status", "--wait")
+    choose(c, 8, 2)
     for bank, node in c.nodes.items():
-        assert node.wait(120) == 0 and Path(bank, "release").read_text() == "7\n"
+        assert node.wait(120) == 0 and Path(bank, "release").read_text() == "8\n"
 
 
-def record(binary: str, case: str, first_port: int) -> None:
+def record(binaries: list[str], case: str, first_port: int) -> None:
     with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as lib:
         os.chdir(folder)
-        consortium = Consortium(install(binary, Path(lib)))
+        consortium = Consortium(install(binaries, Path(lib)))
         try:
             convert(consortium, case, first_port)
         finally:
@@ -86,6 +95,6 @@ def record(binary: str, case: str, first_port: int) -> None:
 
 
 if __name__ == "__main__":
-    converter = str(Path(shutil.which(sys.argv[1]) or sys.argv[1]).resolve())
-    for name in sys.argv[3:] or CASES:
-        record(converter, name, int(sys.argv[2]))
+    released = [str(Path(shutil.which(it) or it).resolve()) for it in sys.argv[1:3]]
+    for name in sys.argv[4:] or CASES:
+        record(released, name, int(sys.argv[3]))

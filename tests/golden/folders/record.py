@@ -690,7 +690,7 @@ def sixth_midnight(c: Consortium) -> None:
     c.stop(BANKS)
 
 
-def sixth_late(c: Consortium) -> None:
+def sixth_late(c: Consortium, release: int = 6) -> None:
     """Dogwood filed for the kept night `monday`, and went away before it had its shares. The
     others then changed birch's key, and kept `tuesday`. `nights.json` has the time of that."""
 
@@ -699,7 +699,7 @@ def sixth_late(c: Consortium) -> None:
         c.each(banks, "approve", name, *CLEARING, "--keep", "7d", "--yes")
         c.submit(name, None, banks)
 
-    with saving_the_lasting_state(c, 6):
+    with saving_the_lasting_state(c, release):
         c.found("--plain")
         c.final = []
         c.start(BANKS)
@@ -727,6 +727,11 @@ def seventh_midnight(c: Consortium) -> None:
     """As `sixth_midnight`, likewise."""
     c.floor = FLOOR
     sixth_midnight(c)
+
+
+def seventh_late(c: Consortium) -> None:
+    """As `sixth_late`."""
+    sixth_late(c, 7)
 
 
 def seventh_register(c: Consortium) -> None:
@@ -860,6 +865,7 @@ CASES: dict[str, dict[str, Callable[[Consortium], None]]] = {
     "seventh": {
         "seventh-settled": seventh_settled,
         "seventh-midnight": seventh_midnight,
+        "seventh-late": seventh_late,
         "seventh-register": seventh_register,
         "seventh-control": seventh_control,
         "seventh-encrypted": seventh_encrypted,

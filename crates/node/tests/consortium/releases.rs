@@ -1,4 +1,4 @@
-//! What the first four releases left, once the converter has brought it to release 6, and what this release refuses.
+//! What the first four releases left, once released binaries have brought it to release 7, and what this release refuses.
 
 use crate::{filers::anywhere, harness::*, upgrade::*};
 use std::{
@@ -55,7 +55,7 @@ fn upgrade_settled(case: &str, release: u32) {
     // 4000 − 4321, modulo 2^61−1.
     assert!(away.table("missed-last", "own").ends_with("dogwood,2305843009213693630\n"));
 
-    assert_eq!(steps(away), [(release, 6), (6, RELEASE)]);
+    assert_eq!(steps(away), [(release, 6), (6, 7), (7, RELEASE)]);
 
     let alder = &consortium.banks[0];
     let token = fs::read_to_string(consortium.root.path().join("ledger.token")).unwrap();
@@ -63,8 +63,8 @@ fn upgrade_settled(case: &str, release: u32) {
     assert!(ledger.table_csv("monday", "groups").is_ok());
     assert_eq!(code(ledger.approve(&clearing("other", CATALOGUE))), Code::Forbidden);
     let is_old = |(path, bytes): (&PathBuf, &Vec<u8>)| {
-        path.iter().any(|part| part == "release-6")
-            || path.ends_with("owner") && String::from_utf8_lossy(bytes).contains("release 6")
+        path.iter().any(|part| part == "release-7")
+            || path.ends_with("owner") && String::from_utf8_lossy(bytes).contains("release 7")
     };
     assert!(!files(&alder.folder.data_path()).iter().any(is_old), "the old stores are erased");
 }
@@ -116,19 +116,11 @@ fn a_folder_from_before_the_converter_is_refused_with_the_step_and_stays_as_it_i
 }
 
 #[test]
-fn the_probe_names_the_step_for_an_unfinished_switch_unless_a_quorum_has_gone_on() {
-    let [five, mut extended] = ["lasting-5", "lasting-6-series"]
-        .map(|name| fs::read(format!("../../tests/golden/ledger/{name}.bin")).unwrap());
+fn the_probe_names_the_step_for_a_bank_that_is_two_releases_behind() {
+    let state = fs::read("../../tests/golden/ledger/lasting-6.bin").unwrap();
     let root = extract("sixth-unkept");
-    let folder = Folder::at(root.path().join("alder"));
-    let refusal = |state: &[u8]| probe(&folder, Some(state)).unwrap_err().to_string();
-    assert!(refusal(&five).contains("`tidewater upgrade stage 6`"));
-    // The state ends with an extension: its proposal, and then a time of five bytes.
-    let end = extended.len() - 5;
-    extended[end - 32..end].fill(0);
-    assert!(refusal(&extended).contains("`tidewater cancel extended`"));
-    // The ledger of a node that has missed the switch can no longer mend that.
-    probe(&unpack("third-netting").banks[0].folder, Some(&extended)).unwrap();
+    let refusal = probe(&Folder::at(root.path().join("alder")), Some(&state)).unwrap_err();
+    assert!(refusal.to_string().contains("`tidewater upgrade stage 7`"), "{refusal}");
 }
 
 /// Once the night before is discarded, only this table has a report's changes.
@@ -142,7 +134,7 @@ fn the_upgrade_keeps_the_saved_comparisons() {
         let keys = archive.keys("").into_iter().filter(|key| key.contains("comparison/"));
         BTreeMap::from_iter(keys.map(|key| (key.clone(), archive.get(&key).unwrap())))
     };
-    let before = saved(6);
+    let before = saved(7);
     assert!(
         !before.is_empty() && before.keys().all(|key| key.ends_with("@2")),
         "{:?}",

@@ -1,7 +1,7 @@
-//! The switch from release 6, on folders that it has converted from the first four releases.
+//! The switch from release 7, on folders that began under the first four releases.
 //!
-//! `tests/golden/folders/record.py` tells each one's story, and `convert.py` what release 6 then did. The ledger has
-//! chosen this release, and no node has started it yet. `tests/processes/test_old_folders.py` runs the converter itself.
+//! `tests/golden/folders/record.py` tells each one's story, and `convert.py` what releases 6 and 7 then did. The ledger
+//! has chosen this release, and no node has started it yet. `tests/processes/test_old_folders.py` runs the converter itself.
 
 use crate::{harness::*, receipts_kept::start_slow};
 use serde_json::Value;
@@ -46,7 +46,7 @@ pub fn unpack(case: &str) -> Consortium {
 
 /// Signs the recorded change again, with this build's rulebook, and adds it to each bank's history.
 fn choose_this_build(banks: &[Bank]) {
-    let mut archive = released::read(&banks[0].folder.archive_path(), "release-6");
+    let mut archive = released::read(&banks[0].folder.archive_path(), "release-7");
     let mut next: Epoch = Table::public("approved", 4).get(&mut archive, &()).unwrap();
     let signed = next.succession.as_mut().unwrap();
     let AnyTransfer::Epoch(recorded) = signed.statement.clone() else { panic!("it is no upgrade") };

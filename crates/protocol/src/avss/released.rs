@@ -1,9 +1,7 @@
-//! A dealing of a kept night in the lasting state of release 6. These types never change.
-//!
-//! They are decoded and then dropped. This release does not read release 6's dealings, since the switch waits until
-//! every member holds its shares of every kept night.
-#![expect(dead_code, reason = "they only give the layout")]
+//! A dealing of a kept night in the lasting state of release 7. These types never change, and their conversions may.
 
+use super::state as today;
+use crate::{BlobId, DealingId, LotId};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Party, PartySet, Revision};
@@ -14,8 +12,6 @@ pub(crate) struct Dealing {
     dealer: Party,
     purpose: Purpose,
     seeded: PartySet,
-    #[expect(dead_code, reason = "it is 1 in every dealing of a kept night")]
-    packing: usize,
     header: Digest,
     book: Option<(Revision, Digest)>,
     digest: Digest,
@@ -31,4 +27,34 @@ enum Purpose {
     Input { version: u32 },
     Lot { lot: u64, nonce: [u8; 16] },
     Book(u64),
+}
+
+impl From<Dealing> for today::Dealing {
+    fn from(old: Dealing) -> Self {
+        let dispersed = old.dispersed.into_iter().map(|(party, blob)| (party, BlobId(blob)));
+        Self {
+            id: DealingId(old.id),
+            dealer: old.dealer,
+            purpose: old.purpose.into(),
+            seeded: old.seeded,
+            header: old.header,
+            book: old.book,
+            digest: old.digest,
+            acks: old.acks,
+            proven: old.proven,
+            dispersed: dispersed.collect(),
+            complete: old.complete,
+            upheld: old.upheld,
+        }
+    }
+}
+
+impl From<Purpose> for today::Purpose {
+    fn from(old: Purpose) -> Self {
+        match old {
+            Purpose::Input { version } => Self::Input { version },
+            Purpose::Lot { lot, nonce } => Self::Lot { lot: LotId(lot), nonce },
+            Purpose::Book(id) => Self::Book(DealingId(id)),
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! Decisions in the lasting state of release 6. These types never change, and their conversions may.
+//! Decisions in the lasting state of release 7. These types never change, and their conversions may.
 
 use super::state as today;
 use crate::series::released::Order;
@@ -13,15 +13,7 @@ pub(crate) struct Decisions(BTreeMap<String, Row>);
 struct Row {
     entries: BTreeMap<Subject, (Decision, u64)>,
     taken: u64,
-    has_imported: bool,
-    extent: Option<Extent>,
-}
-
-#[derive(Deserialize)]
-#[expect(dead_code, reason = "it is read only to get past it")]
-struct Extent {
-    roster: Digest,
-    lists: BTreeMap<String, u64>,
+    has_offered_token: bool,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -74,9 +66,8 @@ impl From<Row> for today::Row {
     fn from(old: Row) -> Self {
         let entries = old.entries.into_iter();
         let entries = entries.map(|(subject, (own, came))| (subject.into(), (own.into(), came)));
-        // An import that was still waiting for the others' extents ends here.
-        drop(old.extent);
-        Self { entries: entries.collect(), taken: old.taken, has_offered_token: old.has_imported }
+        let (taken, has_offered_token) = (old.taken, old.has_offered_token);
+        Self { entries: entries.collect(), taken, has_offered_token }
     }
 }
 

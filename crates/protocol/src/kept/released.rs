@@ -1,11 +1,12 @@
-//! Kept nights in the lasting state of release 6. These types never change, and their conversions may.
+//! Kept nights in the lasting state of release 7. These types never change, and their conversions may.
 
 use super::state as today;
-use crate::{Cutoff, LotId, avss::released::Dealing};
+use crate::{BlobId, Cutoff, DealingId, LotId, SessionId, avss::released::Dealing, ledger};
 use serde::Deserialize;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_algebra::ring::Extent;
 use tidewater_base::{Digest, Party, PartySet};
+use tidewater_sharing::{blob, reduction};
 
 #[derive(Deserialize)]
 pub(crate) struct Kept {
@@ -25,9 +26,6 @@ struct KeptNight {
     reads: Vec<(String, Digest)>,
     epoch: u64,
     base: Option<BaseId>,
-    /// It is dropped, as this release may deal in another way. A member that has lost its shares since the switch
-    /// was chosen gets them from a fold, as after any lost disk.
-    #[expect(dead_code, reason = "it only gives the layout")]
     former: Option<DealtBase>,
     counted: Vec<bool>,
     until: Option<u64>,
@@ -48,7 +46,6 @@ struct BaseId {
 }
 
 #[derive(Deserialize)]
-#[expect(dead_code, reason = "it only gives the layout")]
 struct DealtBase {
     roster: Digest,
     keeper: u64,
@@ -61,21 +58,18 @@ struct DealtBase {
 }
 
 #[derive(Deserialize)]
-#[expect(dead_code, reason = "it only gives the layout")]
 struct Base {
     lot: u64,
     blob: u64,
 }
 
 #[derive(Deserialize)]
-#[expect(dead_code, reason = "it only gives the layout")]
 struct Dealt {
     randoms: Vec<Extent>,
     zeros: Vec<Extent>,
 }
 
 #[derive(Deserialize)]
-#[expect(dead_code, reason = "it only gives the layout")]
 struct Blob {
     root: Root,
     kind: BlobKind,
@@ -83,14 +77,12 @@ struct Blob {
 }
 
 #[derive(Deserialize)]
-#[expect(dead_code, reason = "it only gives the layout")]
 struct Root {
     digest: Digest,
     len: u64,
 }
 
 #[derive(Deserialize)]
-#[expect(dead_code, reason = "it only gives the layout")]
 enum BlobKind {
     Delta(u64, Party),
     Product(u64, Party),
@@ -118,10 +110,39 @@ impl From<KeptNight> for today::KeptNight {
             reads: old.reads.into(),
             epoch: old.epoch,
             base: old.base.map(base),
-            former: None,
+            former: old.former.map(|it| Arc::new(it.into())),
             counted: old.counted,
             until: old.until,
             is_forgotten: old.is_forgotten,
         }
+    }
+}
+
+impl From<DealtBase> for today::DealtBase {
+    fn from(old: DealtBase) -> Self {
+        let dealings = old.dealings.into_iter().map(|(id, own)| (DealingId(id), own.into()));
+        let blobs = old.blobs.into_iter().map(|(id, own)| (BlobId(id), own.into()));
+        Self {
+            roster: old.roster,
+            keeper: SessionId(old.keeper),
+            origin: old.origin.map(SessionId),
+            context: old.context,
+            base: ledger::Base { lot: LotId(old.base.lot), blob: BlobId(old.base.blob) },
+            dealt: reduction::Dealt { randoms: old.dealt.randoms, zeros: old.dealt.zeros },
+            dealings: dealings.collect(),
+            blobs: blobs.collect(),
+        }
+    }
+}
+
+impl From<Blob> for ledger::Blob {
+    fn from(Blob { root: Root { digest, len }, kind, holders }: Blob) -> Self {
+        let kind = match kind {
+            BlobKind::Delta(dealing, party) => ledger::BlobKind::Delta(DealingId(dealing), party),
+            BlobKind::Product(lot, king) => ledger::BlobKind::Product(LotId(lot), king),
+            BlobKind::Opened => ledger::BlobKind::Opened,
+            BlobKind::Base => ledger::BlobKind::Base,
+        };
+        Self { root: blob::Root { digest, len }, kind, holders }
     }
 }

@@ -23,7 +23,7 @@ use tidewater_log::coin::Dealt;
 
 /// The version of the encoding. A later release reads this one's. So once this one is out, any change
 /// of a type within needs a higher version, and a reader for the old one.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// All that one epoch's ledger leaves to the next.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -69,7 +69,7 @@ impl Lasting {
     }
 
     /// Whether an encoded state is in a format that is older than any which this release reads.
-    pub(crate) fn is_too_old(encoded: &[u8]) -> bool {
+    pub fn is_too_old(encoded: &[u8]) -> bool {
         codec::decode_prefix::<u32>(encoded).is_some_and(|(format, _)| format < released::FORMAT)
     }
 
@@ -101,8 +101,6 @@ impl From<released::Lasting> for Lasting {
     fn from(old: released::Lasting) -> Self {
         let place = |released::Place { roster, sequence }| Place { roster, sequence };
         let series = old.series.into_iter().map(|(prefix, own)| (prefix, Arc::new(own.into())));
-        let extended =
-            old.extended.into_iter().filter(|(_, (terms, _))| *terms != released::ANY_TERMS);
         Self {
             coin: old.coin,
             names: EarlierNames { plain: old.names.plain, hashed: old.names.hashed },
@@ -111,9 +109,8 @@ impl From<released::Lasting> for Lasting {
             annexes: old.annexes.into_iter().map(place).collect(),
             kept: old.kept.into(),
             series: series.collect(),
-            extended: extended.collect(),
-            // Its orders' records are whole.
-            deposits: Deposits::default(),
+            extended: old.extended,
+            deposits: old.deposits.into(),
         }
     }
 }

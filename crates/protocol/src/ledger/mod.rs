@@ -28,5 +28,4 @@ pub(crate) use counters::Env;
 pub use counters::{Counters, Ended};
 pub use lasting::Lasting;
 pub use ration::Ration;
-pub use released::Leftover;
 pub use state::Ledger;

@@ -1,31 +1,32 @@
-//! The states that real nodes of release 6 signed at a change of roster.
+//! States that real nodes of release 7 have made. `tests/golden/folders/record.py` tells their stories.
 //!
-//! They are the last in the folders `sixth-settled` and `sixth-late`, whose stories `tests/golden/folders/record.py` tells.
+//! Two were signed at the last change of roster in `seventh-settled` and `seventh-late`. The third is the one that
+//! a node of `seventh-register` gave to a probe.
 
-use super::{Lasting, Leftover};
+use super::Lasting;
 use crate::{
-    decisions::Subject,
+    decisions::{Subject, Value},
     rulebook::{OLD_STATES, first_ledger},
 };
 use tidewater_base::Revision;
 
 const SERIES: &[u8] = OLD_STATES[0];
 const LATE: &[u8] = OLD_STATES[1];
-/// Their digests, from the signed changes in those folders' `history.json`.
+const DEPOSITS: &[u8] = OLD_STATES[2];
+/// The first two digests, from the signed changes in those folders' `history.json`.
 const SIGNED: [&str; 2] = [
-    "8c3e07b034692856306ae673d43a8ec2d6cdf18ec1ccd9ed7d9fc380f4d972eb",
-    "7133694ba7459e6fbf0522cba9e7d5d689e1c1d22ff83a9bc9790fb414b35d02",
+    "2dbcdee13211098d86a389c0623ad9cd41d04e162d72dbb219e2bcad2be014ad",
+    "c8e9f41cc214f9112e80d1d915da010d1ab1ca247a2e75a544ac0896e84cea74",
 ];
 
 #[test]
-fn each_has_a_coin_and_the_digest_that_its_quorum_signed() {
+fn each_signed_one_has_a_coin_and_the_digest_that_its_quorum_signed() {
     for (state, signed) in OLD_STATES.into_iter().zip(SIGNED) {
         let (digest, read) = (Lasting::digest_of(state), Lasting::decode(state).unwrap());
         assert_eq!(digest.to_string(), signed);
         assert!(read.coin.is_some_and(|coin| !coin.dealings.is_empty()));
         // A member that missed the switch reads its staging from this.
         assert_eq!(Lasting::decisions_in(&Lasting::abridge(state), digest), Some(read.decisions));
-        assert_eq!(Leftover::find(state), None);
     }
 }
 
@@ -60,41 +61,33 @@ fn carried_nights_keep_their_proposals_their_tables_and_their_extensions() {
 }
 
 #[test]
-fn a_kept_night_loses_the_dealings_of_the_last_release_and_keeps_its_base() {
-    let state = Lasting::decode(LATE).unwrap();
-    let night = state.kept.named("monday").unwrap();
-    assert!(night.former.is_none() && night.base.is_some() && !night.is_forgotten);
-    // The old state does have dealings, which take over 500 bytes.
-    assert!(tidewater_base::codec::encode(&state).len() + 500 < LATE.len());
-}
-
-#[test]
-fn a_state_of_release_5_is_refused_with_the_step() {
-    let state = include_bytes!("../../golden/lasting-5.bin");
-    assert!(Lasting::decode(state).is_none());
-    assert!(Leftover::find(state).unwrap().to_string().contains("`tidewater upgrade stage 6`"));
-}
-
-#[test]
-fn a_held_series_is_refused_and_would_run_on_no_tables() {
-    // `Unmeasured` and `Refused`, in place of whichever zero stands for no hold.
-    for hold in [[1, 0], [1, 1]] {
-        let zeros = (0..SERIES.len()).filter(|at| SERIES[*at] == 0);
-        let mut states = zeros.map(|at| [&SERIES[..at], &hold, &SERIES[at + 1..]].concat());
-        let held = Some(Leftover::HeldSeries("nightly".into()));
-        let state = states.find(|state| Leftover::find(state) == held).unwrap();
-        let first = first_ledger(&state).unwrap();
-        assert!(first.series["nightly"].in_force().is_none());
-        assert!(!first.series["nightly"].has_candidate());
+fn a_kept_night_keeps_the_dealings_that_a_late_member_needs() {
+    let first = first_ledger(LATE).unwrap();
+    let night = first.kept.named("monday").unwrap();
+    assert!(night.former.is_some() && night.base.is_some() && !night.is_forgotten);
+    let former = &first.keepers["monday"].former.as_ref().unwrap().session;
+    assert!(former.avss.dealings.len() >= 3);
+    assert!(former.blobs[&former.filers.base.unwrap().blob].holders.len() >= 3);
+    for dealing in former.avss.dealings.values() {
+        assert!(dealing.complete && dealing.acks.len() >= 3);
+        assert!(dealing.dispersed.values().all(|blob| former.blobs.contains_key(blob)));
     }
 }
 
 #[test]
-fn an_extension_for_any_terms_is_refused() {
-    let (night, (proposal, _)) = Lasting::decode(SERIES).unwrap().extended.pop_last().unwrap();
-    let mut state = SERIES.to_vec();
-    let at = state.windows(32).rposition(|part| part == proposal.0).unwrap();
-    state[at..at + 32].fill(0);
-    assert!(!Lasting::decode(&state).unwrap().extended.contains_key(&night));
-    assert_eq!(Leftover::find(&state), Some(Leftover::ExtendedNight(night)));
+fn long_orders_keep_their_deposits() {
+    let state = Lasting::decode(DEPOSITS).unwrap();
+    for (bank, prefix) in [("alder", "long"), ("dogwood", "long"), ("alder", "lone")] {
+        let decision = state.decisions.get(bank, &Subject::Order(prefix.into())).unwrap();
+        let Value::Order(order) = decision.value else { panic!("it is no order") };
+        let deposit = state.deposits.of(bank, prefix, order.deposit().unwrap()).unwrap();
+        assert!(deposit.is_secure && deposit.holders.len() >= 3);
+    }
+}
+
+#[test]
+fn a_state_of_release_6_is_known_for_too_old() {
+    let state = include_bytes!("../../golden/lasting-6.bin");
+    assert!(Lasting::is_too_old(state) && Lasting::decode(state).is_none());
+    assert!(!OLD_STATES.into_iter().any(Lasting::is_too_old));
 }

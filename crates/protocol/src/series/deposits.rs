@@ -28,7 +28,7 @@ pub struct Deposits {
     /// The last number.
     pub(super) count: u64,
     /// How many of the holders may lie.
-    t: usize,
+    pub(super) t: usize,
 }
 
 /// The tables of some orders of one prefix.

@@ -1,8 +1,11 @@
-//! A series in the lasting state of release 6, and tables from release 5. These types never change, and their conversions may.
+//! Series in the lasting state of release 7, and tables from release 5. These types never change, and their conversions may.
 
-use super::{Day, Document, Publishing, state as today};
+use super::{Day, Document, Publishing, deposits, state as today};
 use serde::Deserialize;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tidewater_base::{Digest, PublicKey, Revision, Signature, codec};
 use tidewater_program::Job;
 
@@ -18,7 +21,6 @@ pub(crate) struct Series {
     had_quorum: BTreeMap<String, Revision>,
     spent: BTreeMap<String, Revision>,
     version: Option<Version>,
-    hold: Option<Hold>,
     former: Option<Publication>,
     granted: Vec<u16>,
     checks: BTreeMap<String, Check>,
@@ -100,30 +102,33 @@ struct Carried {
 }
 
 #[derive(Deserialize)]
-enum Hold {
-    Unmeasured,
-    Refused,
-}
-
-#[derive(Deserialize)]
 struct Check {
     candidate: Digest,
     granted: Digest,
     takes_publication: bool,
 }
 
-impl Series {
-    /// Whether its nights wait, because release 6 has not accepted the publication that release 5 left in force.
-    pub fn is_held(&self) -> bool {
-        self.hold.is_some()
-    }
+#[derive(Deserialize)]
+pub(crate) struct Deposits {
+    all: BTreeMap<u64, Deposit>,
+    count: u64,
+    t: usize,
+}
+
+#[derive(Deserialize)]
+struct Deposit {
+    prefix: String,
+    digest: Digest,
+    len: usize,
+    owners: BTreeSet<String>,
+    holders: BTreeSet<String>,
+    is_secure: bool,
 }
 
 impl From<Series> for today::Series {
     fn from(old: Series) -> Self {
-        let is_held = old.is_held();
         let checks = old.checks.into_iter().map(|(bank, check)| (bank, check.into()));
-        let mut series = Self {
+        Self {
             terms: old.terms.into(),
             publications: old.publications.into_iter().map(Into::into).collect(),
             equivocation: old.equivocation.map(|both| both.map(Into::into)),
@@ -139,14 +144,20 @@ impl From<Series> for today::Series {
             checks: checks.collect(),
             nights: old.nights.into_iter().map(Into::into).collect(),
             last: old.last.map(Into::into),
-        };
-        // The probe refuses such a series. Should one cross all the same, its nights wait for new reviews.
-        if is_held {
-            series.raise_floor();
-            series.publications.iter_mut().for_each(|listed| listed.reviewers.clear());
-            (series.version, series.former, series.reviewed, series.carried) = Default::default();
         }
-        series
+    }
+}
+
+impl From<Deposits> for deposits::Deposits {
+    fn from(Deposits { all, count, t }: Deposits) -> Self {
+        let all = all.into_iter().map(|(number, own)| (number, Arc::new(own.into())));
+        Self { all: all.collect(), count, t }
+    }
+}
+
+impl From<Deposit> for deposits::Deposit {
+    fn from(Deposit { prefix, digest, len, owners, holders, is_secure }: Deposit) -> Self {
+        Self { prefix, digest, len, owners, holders, is_secure }
     }
 }
 

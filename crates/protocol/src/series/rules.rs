@@ -106,7 +106,7 @@ impl Series {
     }
 
     /// Keeps all that has been published so far from coming into force without reviews.
-    pub(super) fn raise_floor(&mut self) {
+    fn raise_floor(&mut self) {
         self.floors.extend(self.terms.publisher.zip(self.highest_revision()));
     }
 

@@ -17,7 +17,7 @@ use tidewater_base::{Disk, Roster};
 use tidewater_protocol::{
     Cutoff, Ledger, Proposal,
     archive::{CERTIFICATES, PROPOSALS, listing},
-    ledger::{Lasting, Leftover},
+    ledger::Lasting,
     orders::is_night_of,
     series::{Document, StandingTerms},
     this_manifest, this_release,
@@ -66,12 +66,15 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
     Ok((Probed { manifest, conditions }, advice))
 }
 
-/// Refuses a state that this release cannot read, or cannot carry over whole.
+/// Refuses a state that this release cannot read.
 fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<Lasting, Error> {
-    if let Some(leftover) = Leftover::find(state)
-        && (leftover == Leftover::Switch || !has_switched(folder)?)
-    {
-        return Err(Error::start(leftover));
+    if Lasting::is_too_old(state) {
+        let from = owner(folder)?;
+        return Err(Error::Start(format!(
+            "this bank runs release {from}, and must switch to release {0} first. Run `tidewater upgrade \
+             stage {0}`, and stage this release after that switch",
+            from + 1
+        )));
     }
     let unread = || Error::start("this release cannot read the ledger's lasting state");
     let state = Lasting::decode(state).ok_or_else(unread)?;
