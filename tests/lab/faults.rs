@@ -276,3 +276,35 @@ fn a_result_that_differs_from_cleartext_by_a_cent_fails_the_run() {
     assert!(error.contains("cells.csv differs from the cleartext evaluation"), "{error}");
     assert_eq!(scratch.report()["exact"], false);
 }
+
+/// With one bank dead, the night cannot finish without the stalled one.
+#[test]
+fn a_stalled_bank_counts_and_is_measured_also_after_a_restart_and_a_pause() {
+    let stalled = |bank: usize| json!({"bank": bank, "stalled_percent": 50});
+    let scratch = night(
+        4,
+        json!({"banks": [stalled(1), stalled(2)], "faults": [
+            {"bank": 0, "kind": "crashed"},
+            {"bank": 2, "kind": "slow", "when": "accepted", "pause_s": 0.5},
+            {"bank": 2, "kind": "restarted", "when": "evaluation", "down_s": 0.1},
+        ]}),
+    );
+    assert_eq!([1, 2].map(|bank| scratch.status(bank, 1)), ["counted"; 2]);
+    let report = scratch.report();
+    assert_eq!((&report["nodes_measured"], &report["honest_left_out"]), (&json!(2), &json!([])));
+}
+
+/// Only on a very busy machine does the seal come after the outage.
+#[test]
+fn a_cutoff_by_the_clock_leaves_out_a_bank_without_a_receipt_and_names_it() {
+    let scratch = Scratch::with_books(4);
+    scratch.write("scenario.json", json!({"outages": [{"banks": [3], "down_s": 8}]}));
+    scratch.succeed("lab night in --out out --scenario scenario.json --cutoff-after-s 0");
+    let report = scratch.report();
+    let absent = Vec::from_iter((0..4).filter(|bank| scratch.status(*bank, 0) == "absent"));
+    assert_eq!(report["honest_left_out"], json!(absent));
+    let outage_ended = report["outages"][0]["at_s"].as_f64().unwrap() + 8.0;
+    let milestones = report["milestones"].as_array().unwrap();
+    let sealed = milestones.iter().find(|it| it["name"] == "sealed").unwrap();
+    assert!(absent == [3] || sealed["last_s"].as_f64().unwrap() > outage_ended);
+}

@@ -181,6 +181,9 @@ pub(crate) struct RunArgs {
     /// Give each night a timed cut-off, a few seconds after all have filed. A named scenario's faults then strike in the last night
     #[arg(long)]
     pub timed: bool,
+    /// Let the cut-off come this long after the approval at the latest, and go on without the banks that have no receipt
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub cutoff_after_s: Option<Duration>,
     /// Run this many sessions in a row on one consortium
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub nights: u16,

@@ -49,6 +49,7 @@ pub fn demo(args: DemoArgs) -> Result<()> {
         cold: false,
         lean: false,
         timed: false,
+        cutoff_after_s: None,
         nights: 1,
         seed: args.seed,
         patience_s: PATIENCE_S,

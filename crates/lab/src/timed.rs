@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// The time to a distant cut-off, which is longer than any rush.
 const DISTANT_S: u64 = 2 * 24 * 60 * 60;
 /// In this time every host hears of the skip, and an idle engine looks at its clock.
-const NOTICE_MS: Time = 3000;
+pub(crate) const NOTICE_MS: Time = 3000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Timed {

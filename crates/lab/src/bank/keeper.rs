@@ -175,6 +175,9 @@ impl<'a> Keeper<'a> {
     }
 
     fn reach(&mut self, when: When) -> Result<()> {
+        if when == When::Start {
+            self.rig.stall(self.run.scenario.link(self.place.bank).stalled_percent);
+        }
         if when == When::Submitting {
             self.submitting = true;
             self.rig.arm(self.wires())?;

@@ -96,7 +96,7 @@ pub(super) fn work(clerk: &Clerk) -> Result<()> {
         })
     };
     let mut file = File::create(place.trace())?;
-    writeln!(file, "{},step,stock,demand", Interval::COLUMNS)?;
+    writeln!(file, "{},step,stock,demand,uplink_bit_s", Interval::COLUMNS)?;
     let has_begun = run.board.wait(|agenda| agenda.night.as_ref().map(drop)).ok();
     let mut last = has_begun.and_then(|()| take());
     while let Some(before) = last.filter(|_| !run.board.has_ended()) {
@@ -106,7 +106,8 @@ pub(super) fn work(clerk: &Clerk) -> Result<()> {
         let interval = sample.since(&before, run);
         let [step, stock, demand] =
             ["step", "stock", "demand"].map(|name| sample.sum(&format!("session_{name}{{")));
-        file.write_all(format!("{interval},{step},{stock},{demand}\n").as_bytes())?;
+        let uplink = sample.sum("uplink_bits_per_second");
+        file.write_all(format!("{interval},{step},{stock},{demand},{uplink}\n").as_bytes())?;
         lock(trace).push(interval);
     }
     Ok(())

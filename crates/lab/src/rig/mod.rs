@@ -6,6 +6,7 @@
 mod disks;
 mod faults;
 mod process;
+mod stalls;
 
 use crate::{
     board::lock,
@@ -56,6 +57,8 @@ pub struct Rig {
     path: Option<LinkState>,
     /// Several may overlap.
     cut_offs: usize,
+    /// The share of the time for which each of its processes is stopped.
+    stalled_percent: f64,
     sequels: Vec<(Instant, Sequel)>,
     lie: Option<How>,
     coalition: PartySet,
@@ -100,6 +103,7 @@ impl Rig {
             on_notice: Arc::new(on_notice),
             path,
             cut_offs: 0,
+            stalled_percent: 0.0,
             sequels: Vec::new(),
             lie: None,
             coalition: PartySet::default(),
@@ -167,7 +171,14 @@ impl Rig {
         };
         let program = self.program.clone().map_or_else(std::env::current_exe, Ok)?;
         self.process = Some(Process::spawn(&program, self.folder.path(), &self.log, hear)?);
+        self.stall(self.stalled_percent);
         Ok(())
+    }
+
+    /// From now on, stops the node for this share of the time, also after a restart.
+    pub(crate) fn stall(&mut self, percent: f64) {
+        self.stalled_percent = percent;
+        self.process.iter_mut().for_each(|process| process.stall(percent));
     }
 
     /// An order to a node that is down is dropped: its successor starts in the present state.

@@ -1,5 +1,6 @@
 //! One node process, as its parent holds it.
 
+use super::stalls::Stalls;
 use crate::{
     child::{Notice, Order},
     usage,
@@ -27,6 +28,8 @@ pub(super) struct Process {
     done: Receiver<()>,
     unanswered: usize,
     paused: bool,
+    stalled_percent: f64,
+    stalls: Option<Stalls>,
 }
 
 impl Process {
@@ -59,7 +62,15 @@ impl Process {
                 }
             }
         });
-        Ok(Self { child, orders, done, unanswered: 0, paused: false })
+        Ok(Self {
+            child,
+            orders,
+            done,
+            unanswered: 0,
+            paused: false,
+            stalled_percent: 0.0,
+            stalls: None,
+        })
     }
 
     pub fn id(&self) -> u32 {
@@ -84,6 +95,7 @@ impl Process {
 
     /// Returns once every thread stands still, unless one is stuck in the kernel.
     pub fn pause(&mut self) -> Result<()> {
+        self.stalls = None;
         kill_process(Pid::from_child(&self.child), Signal::STOP)?;
         self.paused = true;
         let start = Instant::now();
@@ -95,17 +107,29 @@ impl Process {
 
     pub fn resume(&mut self) -> Result<()> {
         self.paused = false;
-        Ok(kill_process(Pid::from_child(&self.child), Signal::CONT)?)
+        kill_process(Pid::from_child(&self.child), Signal::CONT)?;
+        self.stall(self.stalled_percent);
+        Ok(())
+    }
+
+    /// Stops it for this share of the time in which it is not paused.
+    pub fn stall(&mut self, percent: f64) {
+        self.stalled_percent = percent;
+        self.stalls = None;
+        if percent > 0.0 && !self.paused {
+            self.stalls = Some(Stalls::begin(Pid::from_child(&self.child), percent));
+        }
     }
 
     /// How it ended, if it has.
     pub fn exit(&mut self) -> Option<ExitStatus> {
-        self.child.try_wait().ok().flatten()
+        self.child.try_wait().ok().flatten().inspect(|_| self.stalls = None)
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
+        self.stalls = None;
         let _ = self.child.kill();
         let _ = self.child.wait();
     }

@@ -50,7 +50,7 @@ pub(crate) enum Oddity {
     Absent,
 }
 
-/// What happens to the packets that one bank sends.
+/// One bank's host, and what happens to the packets that it sends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Link {
@@ -68,6 +68,8 @@ pub(crate) struct Link {
     /// Whether the bank's node is configured with `mbit_s`, and need not learn it.
     pub told: bool,
     pub path: Path,
+    /// The share of the time for which its node's process is stopped, from its approval on. That is no fault.
+    pub stalled_percent: f64,
 }
 
 /// How a bank's node reaches its peers.
@@ -255,6 +257,7 @@ mod tests {
             (r#"{"filers": [{"name": "f", "how": "out-of-range", "over_by": "0"}]}"#, "over_by"),
             (r#"{"banks": [{"loss_percent": 101}]}"#, "loss_percent"),
             (r#"{"banks": [{"burst_percent": 1}]}"#, "burst_packets"),
+            (r#"{"banks": [{"stalled_percent": 100}]}"#, "stalled_percent"),
         ] {
             let error = Scenario::parse(text.as_bytes(), &extent(4)).unwrap_err().to_string();
             assert!(error.contains(cause), "{error}");

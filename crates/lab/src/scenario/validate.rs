@@ -32,6 +32,9 @@ impl Scenario {
             within("burst_percent", link.burst_percent, 0.0, 100.0)?;
             let has_length = link.burst_percent == 0.0 || link.burst_packets > 0;
             ensure!(has_length, "burst_percent needs burst_packets, the length of each run");
+            if link.stalled_percent != 0.0 {
+                within("stalled_percent", link.stalled_percent, 0.1, 99.0)?;
+            }
             rate(link.mbit_s)?;
             rate(link.down_mbit_s)?;
         }

@@ -123,7 +123,10 @@ pub(crate) struct Figures {
     pub after_cutoff_s: f64,
     /// The same for the honest banks whose links a fault has slowed.
     slow_after_cutoff_s: Option<f64>,
+    receipt_s_p50: f64,
     receipt_s_max: f64,
+    /// The honest banks whose books did not count, although no fault killed them or made them late.
+    honest_left_out: Vec<Party>,
     pub filers_counted: usize,
     filers_struck: usize,
     filers_exposed: usize,
@@ -245,12 +248,16 @@ impl Figures {
         let last_slowed = slowed.filter_map(|(_, night)| night.delivered_at).max();
         let lab_waits = LabWaits::new(tonight, timetable);
         let readings = Vec::from_iter(measured.iter().filter_map(|it| it.1.readings.as_ref()));
+        let mut receipts = Vec::from_iter(nodes.iter().filter_map(|node| node.receipt_s));
+        receipts.sort_by(f64::total_cmp);
         let total_s = latest(|node| node.delivered_s);
         Self {
             total_s,
             after_cutoff_s: round(total_s - seconds(opened, cutoff)),
             slow_after_cutoff_s: last_slowed.map(|at| seconds(cutoff, at)),
+            receipt_s_p50: receipts.get(receipts.len() / 2).copied().unwrap_or_default(),
             receipt_s_max: latest(|node| node.receipt_s),
+            honest_left_out: Vec::new(),
             filers_counted: 0,
             filers_struck: tonight.harmed(Harm::Struck).len(),
             filers_exposed: tonight.harmed(Harm::Exposed).len(),
@@ -300,11 +307,16 @@ impl NightReport {
     }
 
     /// Records that the night passed its check.
-    pub(super) fn judged(&mut self, parts: &[Contribution], nodes: usize) {
+    pub(super) fn judged(&mut self, tonight: &Tonight, parts: &[Contribution], nodes: usize) {
         let with = |status| (0..parts.len()).filter(move |bank| parts[*bank].status() == status);
         self.nodes_checked = nodes;
         self.counted = with(Status::Counted).count();
         self.absent = with(Status::Absent).collect();
+        let Tonight { run: Run { scenario, .. }, index, .. } = tonight;
+        let was_due = |bank: &Party| {
+            scenario.must_deliver(*bank, *index) && scenario.lateness(*bank, *index).is_none()
+        };
+        self.figures.honest_left_out = with(Status::Absent).filter(was_due).collect();
     }
 }
 

@@ -1,6 +1,7 @@
 //! A report in words, for people.
 
 use super::{Figures, NightReport, PhaseReport, Report};
+use crate::{bank_name, brief};
 use std::fmt;
 
 impl NightReport {
@@ -63,6 +64,10 @@ impl fmt::Display for Report {
         let counted = night.counted;
         let absent = night.absent.len();
         writeln!(f, "contributors  {counted} counted, {absent} absent")?;
+        let left_out = Vec::from_iter(figures.honest_left_out.iter().copied().map(bank_name));
+        if !left_out.is_empty() {
+            writeln!(f, "left out      {}, although honest", brief(&left_out))?;
+        }
         let filers = &figures.filers;
         let waits =
             [filers.filer_receipt_s_p50, filers.filer_receipt_s_p99, filers.filer_receipt_s_max];
@@ -113,7 +118,8 @@ impl fmt::Display for Report {
         let stock = figures
             .stock_full_s
             .map_or(String::new(), |stock_s| format!(", stock full at {stock_s:.2} s"));
-        let Figures { total_s, after_cutoff_s, receipt_s_max, cpu_s_mean, .. } = figures;
+        let Figures { total_s, after_cutoff_s, receipt_s_p50, receipt_s_max, cpu_s_mean, .. } =
+            figures;
         let first = self.first_night_after_cutoff_s;
         let first =
             first.map_or(String::new(), |first| format!(" ({first:.2} s in the first night)"));
@@ -123,7 +129,7 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             f,
-            "              slowest receipt {receipt_s_max:.2} s{stock}, founding {:.2} s",
+            "              median receipt {receipt_s_p50:.2} s, slowest receipt {receipt_s_max:.2} s{stock}, founding {:.2} s",
             self.founding_s
         )?;
         write_times(f, figures)?;
