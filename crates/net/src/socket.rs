@@ -2,13 +2,13 @@
 
 use crate::{
     batching::Batching,
-    impairment::{Imitation, Impairment},
-    lateness::Lateness,
+    impairment::{DelayLine, Imitation, Impairment},
+    lateness::{LATE, Lateness},
     pacer::PACKET_OVERHEAD,
     tunnel::Tunnels,
     udp::{Route, Sender, Udp, is_made_up},
 };
-use std::{collections::BTreeMap, mem, sync::Arc, time::Instant};
+use std::{mem, sync::Arc, time::Instant};
 
 /// The kernel refuses a longer send, however it is segmented.
 pub(crate) const MAX_BATCH: usize = 65_507;
@@ -29,9 +29,10 @@ pub(crate) struct Socket {
     batching: Batching,
     imitation: Option<Imitation>,
     open: Option<PacketBatch>,
-    /// Batches that the imitation holds back, by arrival time and serial number.
-    delayed: BTreeMap<(Instant, u64), PacketBatch>,
-    serial: u64,
+    /// Batches that the imitation holds back.
+    delayed: DelayLine<PacketBatch>,
+    /// From when to when those were made that left late, since one left in time.
+    late: Option<(Instant, Instant)>,
     spare: Vec<Vec<u8>>,
     now: Instant,
     pub lateness: Lateness,
@@ -54,8 +55,8 @@ impl Socket {
             tunnels,
             imitation: impairment.map(|handle| Imitation::new(handle, now)),
             open: None,
-            delayed: BTreeMap::new(),
-            serial: 0,
+            delayed: DelayLine::new(),
+            late: None,
             spare: Vec::new(),
             now,
             lateness: Lateness::default(),
@@ -75,16 +76,17 @@ impl Socket {
         if let Some(imitation) = &mut self.imitation {
             imitation.advance(now);
         }
-        while let Some(entry) = self.delayed.first_entry().filter(|entry| entry.key().0 <= now) {
-            let ((due, _), batch) = entry.remove_entry();
-            self.lateness.note(batch.made, due, now);
+        while let Some((due, batch)) = self.delayed.pop(now) {
+            let (from, to) = self.late.unwrap_or((batch.made, batch.made));
+            self.late = (now - due > LATE).then(|| (from.min(batch.made), to.max(batch.made)));
+            self.late.inspect(|&(from, to)| self.lateness.note_span(from, to));
             self.transmit(batch, due);
         }
     }
 
     /// When the next delayed packet is due.
     pub fn deadline(&self) -> Option<Instant> {
-        self.delayed.first_key_value().map(|(key, _)| key.0)
+        self.delayed.deadline()
     }
 
     /// Queues the packet `head ++ body` until the next [`Self::flush`] at the latest.
@@ -121,15 +123,16 @@ impl Socket {
 
     pub fn flush(&mut self) {
         let Some(mut batch) = self.open.take() else { return };
-        match self.imitation.as_mut().map(Imitation::arrival).filter(|&due| due > self.now) {
+        let fate =
+            self.imitation.as_mut().map(|it| (it.arrival(), it.uplink_time(batch.bytes.len())));
+        match fate.filter(|&(due, _)| due > self.now) {
             None => self.transmit(batch, self.now),
-            Some(due) => {
+            Some((due, uplink_time)) => {
                 if batch.bytes.len() < MAX_BATCH / 2 {
                     let snug = batch.bytes.clone();
                     self.recycle(mem::replace(&mut batch.bytes, snug));
                 }
-                self.serial += 1;
-                self.delayed.insert((due, self.serial), batch);
+                self.delayed.push(due, uplink_time, batch);
             }
         }
     }
