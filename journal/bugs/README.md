@@ -905,7 +905,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [hidden-night-never-opened](hidden-night-never-opened.md) | A night that an outage or a test run hid never opened |
 | [idle-callers-used-up-the-files](idle-callers-used-up-the-files.md) | Idle callers made a node with 1,024 files exit |
 | [kept-night-crossed-from-the-first-build](kept-night-crossed-from-the-first-build.md) | A kept night crossed the switch from 0.5.0 with no gate |
-| [keys-case-beyond-ascii](keys-case-beyond-ascii.md) | Turkish, Greek and some German names miss their own capitals |
+| [keys-case-beyond-ascii](keys-case-beyond-ascii.md) | Turkish, Greek and some German names missed their own capitals |
 | [keys-check-digits-never-issued](keys-check-digits-never-issued.md) | The check digits 00, 01 and 99 passed in an IBAN |
 | [keys-dates-and-lost-zeros](keys-dates-and-lost-zeros.md) | A key that a spreadsheet had made a date, or stripped of zeros, missed in silence |
 | [keys-drive-the-terminal](keys-drive-the-terminal.md) | A secret key's control codes reached the terminal |

@@ -11,6 +11,11 @@ use tidewater_base::{Digest, Party};
 /// The greatest number of a key. A negative gap between two numbers then has the residue of no other gap.
 pub const MOST_NUMBER: i128 = (1 << 60) - 2;
 
+/// Names the way in which a bank cleans its keys before it hashes them. It is a digest of what becomes of each
+/// character, and a test of the crate that reads books holds it to that. A night's terms cover it, so banks that would
+/// clean otherwise share no night.
+pub const CLEANING: &str = "6aa7dcddacbc06acc9f5af46295dcbd64a538e9a24054178fa05c592736d8b82";
+
 /// The private output that hands each bank the digest of its list back. No program can name it.
 pub const LIST_DIGEST: &str = "digest of keys";
 

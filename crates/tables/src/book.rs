@@ -14,7 +14,7 @@ use crate::{
     layout::{Seen, Shape},
     roles::{all_of, check_roles},
     rows::{Fit, Rows, check_cut, check_split, ends_in_quotes},
-    secret::Listing,
+    secret::{Cleaning, Listing},
     sheet::outside::{check_above, check_unread, is_set_apart},
     sheet::{Sheet, Text, check_filters, decode_for, find, find_all, folder_columns},
     words::{is_faulty_amount, is_name},
@@ -63,8 +63,36 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
 pub fn read_book_for(
     plan: &Plan,
     banks: &[String],
+    files: Vec<Source>,
+    occasion: Occasion,
+) -> Result<Book, Error> {
+    read_cleaned(plan, banks, files, occasion, Cleaning::Present)
+}
+
+/// As [`read_book_for`], for a night that an earlier release may have run.
+///
+/// Nothing that such a night has signed says how its secret keys were cleaned. So the book is read as that release
+/// did if, and only if, `is_signed` then finds it to be the one that the night's digest or commitment names.
+pub fn read_signed_book(
+    plan: &Plan,
+    banks: &[String],
+    files: Vec<Source>,
+    occasion: Occasion,
+    is_signed: impl Fn(&Book) -> bool,
+) -> Result<Book, Error> {
+    let again = plan.declarations().secret_axis().map(|_| files.clone());
+    let book = read_book_for(plan, banks, files, occasion);
+    let again = again.filter(|_| !book.as_ref().is_ok_and(&is_signed));
+    let read = |files| read_cleaned(plan, banks, files, occasion, Cleaning::Released).ok();
+    again.and_then(read).filter(is_signed).map_or(book, Ok)
+}
+
+fn read_cleaned(
+    plan: &Plan,
+    banks: &[String],
     mut files: Vec<Source>,
     occasion: Occasion,
+    cleaning: Cleaning,
 ) -> Result<Book, Error> {
     if let Some(file) = files.first().filter(|_| plan.declarations().is_query()) {
         return Err(file.error("this session only reads kept nights, and takes no book"));
@@ -99,7 +127,7 @@ pub fn read_book_for(
     let has_net = files.iter().any(|file| file.reading.expect_net.is_some());
     let demands = Demands { currency, has_net, was_filed: occasion.was_filed };
     let salt = Salt::new(occasion.roster, occasion.session.unwrap_or_default());
-    read(plan, banks, &files, &layouts, demands, &salt)
+    read(plan, banks, &files, &layouts, demands, (&salt, cleaning))
 }
 
 /// Decodes a book's files, and takes any control totals off their ends.
@@ -129,7 +157,7 @@ fn read(
     files: &[Source],
     layouts: &[Option<Layout>],
     demands: Demands,
-    salt: &Salt,
+    numbering: (&Salt, Cleaning),
 ) -> Result<Book, Error> {
     let labels = Labels { job: plan.job(), declared: plan.declarations(), banks };
     let inputs = &inputs_as_filed(plan);
@@ -147,7 +175,7 @@ fn read(
         maps.chain(params).flatten().collect()
     };
     check_files(files, &parts, &headers)?;
-    let list = |axis| Listing::read(axis, salt, (inputs, &parts), demands.was_filed);
+    let list = |axis| Listing::read(axis, numbering, (inputs, &parts), demands.was_filed);
     let listing = declared.secret_axis().map(list).transpose()?;
     let secret = declared.secret_axis().zip(listing.as_ref());
     let listed = secret.map(|(axis, listing)| (axis.name, listing));

@@ -52,7 +52,7 @@ mod workbook;
 mod xlsx;
 
 pub use self::parquet::parquet_as_csv;
-pub use book::{Book, Occasion, read_book, read_book_for};
+pub use book::{Book, Occasion, read_book, read_book_for, read_signed_book};
 pub use clearing::{CENTS, by_group, is_clearing};
 pub use currency::{NO_CURRENCY, Question};
 pub use days::DateOrder;

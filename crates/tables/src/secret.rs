@@ -3,14 +3,17 @@
 //! No catalogue shows a misspelling here, and two spellings would fail to match in silence. So every bank cleans its
 //! keys alike. No message quotes a key.
 
+mod cleaning;
 mod doubts;
 mod likeness;
 mod naming;
 mod number;
+mod released;
 
 pub use naming::{label_by_books, label_by_register};
 pub use number::Salt;
 pub(crate) use {
+    cleaning::Cleaning,
     likeness::Wording,
     number::{DIVIDER, KeyFlaw},
 };
@@ -21,11 +24,12 @@ use crate::{
     sheet::Sheet,
     source::LineCounter,
 };
+use cleaning::digit_breaks;
 use doubts::Forms;
 use foldhash::HashMap;
 use indexmap::{IndexMap, map::Entry};
 use likeness::Likeness;
-use number::Cleaned;
+use number::{Cleaned, KeyRule};
 use std::cell::OnceCell;
 use tidewater_program::{
     InputDeclaration,
@@ -41,6 +45,11 @@ pub struct KeyList {
 }
 
 impl KeyList {
+    /// The digest by which a result names the list that counted.
+    pub fn digest(&self) -> i128 {
+        keys::digest(&self.numbers)
+    }
+
     /// What the bank files for them.
     pub(crate) fn figures(&self) -> impl Iterator<Item = i128> {
         keys::figures(&self.numbers)
@@ -50,7 +59,7 @@ impl KeyList {
 /// The keys of a book that is being read, from all of its inputs.
 pub(crate) struct Listing {
     pub list: KeyList,
-    kind: KeyKind,
+    rule: KeyRule,
     positions: HashMap<Cleaned, usize>,
     /// The keys that share their number with another, or are unlike the others. A customer can choose a pair with
     /// one number, so that must not cost the bank its book.
@@ -72,9 +81,9 @@ fn has_doubts(sheet: &Sheet, was_filed: bool) -> bool {
 }
 
 /// The current row's key, as far as that row shows.
-fn key_of(rows: &Rows, column: usize, kind: KeyKind, was_filed: bool) -> Result<Cleaned, KeyFlaw> {
-    let key = Cleaned::of_book(rows, column, kind)?;
-    let doubt = has_doubts(rows.sheet, was_filed).then(|| doubts::of_row(rows, column, &key, kind));
+fn key_of(rows: &Rows, column: usize, rule: KeyRule, was_filed: bool) -> Result<Cleaned, KeyFlaw> {
+    let key = Cleaned::of_book(rows, column, rule)?;
+    let doubt = has_doubts(rows.sheet, was_filed).then(|| doubts::of_row(rows, column, &key, rule));
     doubt.flatten().map_or(Ok(key), Err)
 }
 
@@ -82,25 +91,36 @@ impl Listing {
     /// Gathers the keys of each input's tables. Other faults are left for the reading of the amounts.
     pub fn read(
         axis: SecretAxis,
-        salt: &Salt,
+        (salt, cleaning): (&Salt, Cleaning),
         (inputs, tables): (&[InputDeclaration], &[Vec<Sheet>]),
         was_filed: bool,
     ) -> Result<Self, Error> {
+        let rule = KeyRule { kind: axis.kind, cleaning };
         let mut found = IndexMap::<i128, (Cleaned, String)>::new();
         let (mut flawed, mut excess) = (HashMap::default(), None);
-        let mut forms = Forms::default();
+        let (mut forms, mut groupings) = (Forms::default(), HashMap::default());
         for (input, sheets) in inputs.iter().zip(tables) {
             let Some(column) = column_of(axis, input) else { continue };
             for sheet in sheets {
                 // This may end at a faulty row, as if at a footer. The next walk knows the keys, and refuses that row.
                 drop(sheet.rows().each_among(&|_| Fit::No, |rows| {
-                    let Ok(key) = key_of(rows, column, axis.kind, was_filed) else { return Ok(()) };
+                    let Ok(key) = key_of(rows, column, rule, was_filed) else { return Ok(()) };
                     let is_full = found.len() == axis.rows;
                     match found.entry(salt.number(&key)) {
                         Entry::Occupied(first) if first.get().0 != key => {
                             flawed.extend(
                                 [first.get().0.clone(), key].map(|it| (it, KeyFlaw::Collides)),
                             );
+                        }
+                        Entry::Occupied(first) if rule.may_be_regrouped() => {
+                            let spellings = [&*first.get().1, rows.field(column)];
+                            for own in
+                                spellings.map(digit_breaks).into_iter().filter(|it| !it.is_empty())
+                            {
+                                if *groupings.entry(*first.key()).or_insert(own.clone()) != own {
+                                    flawed.insert(key.clone(), KeyFlaw::Regrouped);
+                                }
+                            }
                         }
                         Entry::Occupied(_) => {}
                         Entry::Vacant(_) if is_full => {
@@ -132,7 +152,7 @@ impl Listing {
             labels.push((position, label));
         }
         let list = KeyList { numbers, labels };
-        Ok(Self { list, kind: axis.kind, positions, flawed, likeness: OnceCell::new(), was_filed })
+        Ok(Self { list, rule, positions, flawed, likeness: OnceCell::new(), was_filed })
     }
 
     /// The number of positions.
@@ -142,7 +162,7 @@ impl Listing {
 
     /// The position of a key that stands in one field.
     pub fn find(&self, text: &str) -> Option<usize> {
-        self.positions.get(&Cleaned::of_field(text, self.kind).ok()?).copied()
+        self.positions.get(&Cleaned::of_field(text, self.rule).ok()?).copied()
     }
 
     /// Whether a field could be a key. In a book that was filed, only its keys are.
@@ -151,25 +171,25 @@ impl Listing {
         match self.find(text) {
             Some(_) => Fit::Alike,
             None if self.was_filed => Fit::No,
-            None => self.likeness.get_or_init(keys).fit(text, self.kind),
+            None => self.likeness.get_or_init(keys).fit(text, self.rule),
         }
     }
 
     /// Whether any text may be a key.
     pub fn takes_any_text(&self) -> bool {
-        self.kind == KeyKind::Text
+        self.rule.kind == KeyKind::Text
     }
 
     /// The position of the current row's key, or why it has none.
     pub fn place(&self, rows: &Rows, column: usize) -> Result<usize, KeyFlaw> {
-        let key = key_of(rows, column, self.kind, self.was_filed)?;
+        let key = key_of(rows, column, self.rule, self.was_filed)?;
         let flaw = || self.flawed.get(&key).copied().unwrap_or(KeyFlaw::Stray);
         self.positions.get(&key).copied().ok_or_else(flaw)
     }
 
     /// Whether a row with this flaw is set aside, whatever the options say.
     pub fn excuses(&self, flaw: KeyFlaw) -> bool {
-        matches!(flaw, KeyFlaw::Missing | KeyFlaw::Collides)
+        matches!(flaw, KeyFlaw::Missing | KeyFlaw::Collides | KeyFlaw::Regrouped)
             || (self.was_filed && flaw.is_of_a_row())
     }
 

@@ -8,7 +8,7 @@ use tidewater_tables::*;
 
 /// Two keys that have one number where no roster and no session are named. Finding them took 2^30
 /// hashes.
-const TWINS: [&str; 2] = ["29FCB7C1CB09DB3", "71C64EE5BAC7917"];
+const TWINS: [&str; 2] = ["B230EFB4BFDAB4D", "BC7EA44FBE170F7"];
 
 fn compiled(source: &str, tables: &[Source]) -> Plan {
     compile(read_job(source, &bank_names(4), tables).unwrap().into(), 4).unwrap()
@@ -73,6 +73,74 @@ fn keys_are_cleaned_alike_and_their_parts_stay_apart() {
     assert_eq!(["A/1,2", "A,1/2", "A|1,2"].map(joined), ["A1|2", "A|12", "A1|2"].map(number));
 }
 
+#[test]
+fn every_name_matches_its_own_capitals() {
+    for [usual, other] in [
+        ["Deniz Tekstil", "DENİZ TEKSTİL"],
+        ["Işık Yapı", "IŞIK YAPI"],
+        ["Weiß Bau", "WEIẞ BAU"],
+        ["Weiß Bau", "WEISS BAU"],
+        ["Ελληνικό Λάδι", "ΕΛΛΗΝΙΚΟ ΛΑΔΙ"],
+        ["Μάιος", "ΜΑΪΟΣ"],
+        ["O\u{2bc}Brien", "O'BRIEN"],
+        ["O\u{b4}Brien", "O'BRIEN"],
+        ["بن\u{640}ك|٢٠٣", "بنك|203"],
+    ] {
+        assert_eq!(number(usual), number(other), "{usual} misses {other}");
+    }
+}
+
+#[test]
+fn cleaning_keeps_what_tells_two_keys_apart() {
+    for [one, other] in [
+        ["ข้าว", "ขาว"],
+        ["क्रम", "करम"],
+        ["Müller", "Muller"],
+        ["Acme|2030-1-15", "Acme|2030-11-5"],
+        ["1.2.34", "12.3.4"],
+    ] {
+        assert_ne!(number(one), number(other), "{one} and {other} are one key");
+    }
+    for [one, other] in
+        [["2030-1-15", "2030 / 1 / 15"], ["01-23-46", "012346"], ["1234-5", "12345"]]
+    {
+        assert_eq!(number(one), number(other), "{one} misses {other}");
+    }
+}
+
+#[test]
+fn keys_that_differ_only_in_where_their_punctuation_stands_are_not_added_up() {
+    let plan = plan("3");
+    let book = read(&plan, "12345,1\n12-345,20\nZENITH,7\n123-45,300\n").unwrap();
+    let warnings = &book.totals[0].warnings;
+    assert!(warnings.len() == 3 && warnings.iter().all(|it| it.contains("where its punctuation")));
+    assert_eq!(labelled(&plan, &[book]), "bank,party,total\nbank-000,ZENITH,7\n");
+    let book = read(&plan, "12345,1\n12-345,20\n12/345,300\n123 45,4\n").unwrap();
+    assert_eq!(labelled(&plan, &[book]), "bank,party,total\nbank-000,12345,325\n");
+}
+
+/// Version 0.6.1 filed these figures, by its manual's recipe.
+#[test]
+fn a_book_is_read_as_release_7_did_only_if_its_night_has_signed_that() {
+    let (plan, earlier) = (plan("1"), [1, 456925607856377886]);
+    let occasion = Occasion {
+        roster: Digest([1; 32]),
+        session: Some("monday"),
+        was_filed: true,
+        ..Occasion::default()
+    };
+    let read = |key: &str| {
+        let files = vec![file(&format!("party,amount\n{key},1\n"), &[])];
+        let is_signed = |book: &Book| book.figures[..2] == earlier;
+        let today = read_book_for(&plan, &[], files.clone(), occasion).unwrap().figures;
+        (read_signed_book(&plan, &[], files, occasion, is_signed).unwrap().figures, today)
+    };
+    let (signed, today) = read("Acme|7");
+    assert!(signed[..2] == earlier && today[..2] != earlier);
+    let (signed, today) = read("Acme|8");
+    assert_eq!(signed, today);
+}
+
 /// The value is from Python's hashlib, by the manual's recipe.
 #[test]
 fn a_number_is_pinned_and_lasts_one_night() {
@@ -86,7 +154,7 @@ fn a_number_is_pinned_and_lasts_one_night() {
             .unwrap()
             .figures[1]
     };
-    assert_eq!(of(1, "monday"), 456925607856377886);
+    assert_eq!(of(1, "monday"), 631156424747334789);
     assert!(of(2, "monday") != of(1, "monday") && of(1, "tuesday") != of(1, "monday"));
 }
 
@@ -138,7 +206,7 @@ fn a_float_in_any_spelling_is_refused() {
         let refusal = read(&plan("1"), &format!("\"{float}\",1\n")).err().expect(float).to_string();
         assert!(refusal.contains("store the column as text"), "{float}: {refusal}");
     }
-    for key in ["4,000", "1.234.000", "4711.10", "1.2.0", "12E34", "12E-34", "E.00"] {
+    for key in ["4,000", "1.234.000", "4711.10", "1.20.0", "12E34", "12E-34", "E.00"] {
         assert_eq!(number(&format!("\"{key}\"")), number(&key.replace(['.', ',', '-'], "")));
     }
 }

@@ -19,7 +19,7 @@ use tidewater_base::{Digest, Roster};
 use tidewater_filer::ReaderProof;
 use tidewater_program::{Status, compile};
 use tidewater_protocol::{Attested, Certificate, Receipt, Statement, Verdict};
-use tidewater_tables::{Occasion, Source, read_book_for, tabulate, tabulate_for};
+use tidewater_tables::{Book, Occasion, Source, read_signed_book, tabulate, tabulate_for};
 
 /// Enough of a file to tell which kind it is.
 #[derive(Deserialize)]
@@ -134,7 +134,8 @@ impl FileJudge<'_> {
             layout: None,
             was_filed: true,
         };
-        if !proof.is_for(&read_book_for(&plan, &banks, book.to_vec(), occasion)?.figures) {
+        let is_signed = |book: &Book| proof.is_for(&book.figures);
+        if !is_signed(&read_signed_book(&plan, &banks, book.to_vec(), occasion, is_signed)?) {
             return Err(self.unsound("the receipt is for other figures than this book has"));
         }
         if counters.is_none() && !was_accepted {

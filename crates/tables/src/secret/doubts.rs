@@ -3,7 +3,7 @@
 //! Other banks would spell such a key otherwise, and it would miss in silence. Nothing here changes
 //! the number of a key. It only decides that a row has none.
 
-use super::number::{Cleaned, DIVIDER, KeyFlaw, is_float};
+use super::number::{Cleaned, DIVIDER, KeyFlaw, KeyRule, is_float};
 use crate::{
     cells::FieldKind, days::Moment, decimal::is_number, ids::tally, rows::Rows,
     source::is_surely_utf8,
@@ -13,7 +13,8 @@ use foldhash::HashMap;
 use tidewater_program::keys::KeyKind;
 
 /// What the current row shows to be wrong with its key, which cleans to `key`.
-pub(super) fn of_row(rows: &Rows, column: usize, key: &Cleaned, kind: KeyKind) -> Option<KeyFlaw> {
+pub(super) fn of_row(rows: &Rows, column: usize, key: &Cleaned, rule: KeyRule) -> Option<KeyFlaw> {
+    let KeyRule { kind, cleaning } = rule;
     if is_never_issued(key.first_part(), kind) {
         return Some(KeyFlaw::Invalid(kind));
     }
@@ -21,7 +22,6 @@ pub(super) fn of_row(rows: &Rows, column: usize, key: &Cleaned, kind: KeyKind) -
         let field = rows.at(place);
         let is_stored =
             matches!(rows.kind_at(place), FieldKind::Number(_)) || rows.was_float(place);
-        let letters = |text: &str| text.replace(|c: char| !c.is_alphanumeric(), "");
         let is_typed = rows.sheet.text.is_typed;
         // `2030.1` may have been `2030.10`.
         if (is_stored && field.contains('.'))
@@ -29,7 +29,7 @@ pub(super) fn of_row(rows: &Rows, column: usize, key: &Cleaned, kind: KeyKind) -
             || field.split(DIVIDER).any(|part| is_grouped_float(part.trim()))
         {
             Some(KeyFlaw::Respelled)
-        } else if rows.shown_at(place).is_some_and(|shown| letters(&shown) != letters(field)) {
+        } else if rows.shown_at(place).is_some_and(|shown| !cleaning.are_alike(&shown, field)) {
             Some(KeyFlaw::Formatted)
         } else if rows.kind_at(place) == (FieldKind::Date { is_whole: false })
             || (is_typed && is_midnight_in_a_zone(rows, place))

@@ -3,7 +3,7 @@
 //! The reader's guards know a stray row by its label. A catalogue lists its labels, but here only check
 //! digits and the book's other keys can say what one looks like.
 
-use super::number::{Cleaned, DIVIDER, KeyFlaw};
+use super::number::{Cleaned, DIVIDER, KeyFlaw, KeyRule};
 use crate::{days::Moment, entries::mark, rows::Fit, words::is_total};
 use foldhash::HashSet;
 use tidewater_program::keys::KeyKind;
@@ -33,11 +33,11 @@ impl Likeness {
         }
     }
 
-    pub fn fit(&self, text: &str, kind: KeyKind) -> Fit {
+    pub fn fit(&self, text: &str, rule: KeyRule) -> Fit {
         let is_title = text.ends_with(':') || text.split(DIVIDER).any(is_total);
         let is_long = || text.matches(char::is_alphanumeric).count() >= LEAST_CODE;
         let is_date = |text| Moment::of(text, None).is_some_and(|it| !it.may_be_code);
-        match (Cleaned::of_field(text, kind), kind) {
+        match (Cleaned::of_field(text, rule), rule.kind) {
             (Err(KeyFlaw::Missing), _) => Fit::No,
             _ if is_title => Fit::No,
             (Ok(_), KeyKind::Lei | KeyKind::Iban) => Fit::Alike,

@@ -1,5 +1,6 @@
-//! From a key's text to its number. Every bank and every reader must get the same, so this never changes.
+//! From a key's text to its number. Every bank and every reader must get the same.
 
+use super::cleaning::Cleaning;
 use crate::{
     Footer, Subtotals,
     cells::FieldKind,
@@ -9,7 +10,6 @@ use crate::{
 use sha2::{Digest as _, Sha256};
 use tidewater_base::Digest;
 use tidewater_program::keys::{KeyKind, MOST_NUMBER};
-use unicode_normalization::UnicodeNormalization;
 
 /// Divides a key's parts where one column has them all.
 pub(crate) const DIVIDER: char = '|';
@@ -43,6 +43,8 @@ fn with_length(hash: Sha256, text: &str) -> Sha256 {
 pub(crate) enum KeyFlaw {
     Missing,
     Collides,
+    /// Like `12-345` beside `123-45`. Both would match another bank's `12345`.
+    Regrouped,
     Invalid(KeyKind),
     /// A spreadsheet has taken it for a number, and changed it.
     Respelled,
@@ -63,6 +65,10 @@ impl KeyFlaw {
         match self {
             Self::Missing => "or a part of it is blank, or says that there is none",
             Self::Collides => "has the same hash as another in this book, in this session only",
+            Self::Regrouped => {
+                "differs from another in this book only in where its punctuation stands; spell both \
+                 alike, or if they are two, have all banks divide such keys with |"
+            }
             Self::Invalid(KeyKind::Iban) => "is no IBAN, or its check digits are wrong",
             Self::Invalid(_) => "is no LEI, or its check digits are wrong",
             Self::Respelled => {
@@ -101,13 +107,27 @@ impl KeyFlaw {
     }
 }
 
-/// A key's parts in capitals, with only their letters and digits, and the divider between them.
+/// How the keys of one axis are read.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyRule {
+    pub kind: KeyKind,
+    pub cleaning: Cleaning,
+}
+
+impl KeyRule {
+    /// Whether two spellings of one key may be two keys. Check digits would tell those apart.
+    pub fn may_be_regrouped(self) -> bool {
+        self.kind == KeyKind::Text && self.cleaning == Cleaning::Present
+    }
+}
+
+/// A key's [cleaned](Cleaning) parts, with the divider between them.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Cleaned(String);
 
 impl Cleaned {
     /// The key in a wanted column of a book's current row. A client may be called Total, but only the options can say so.
-    pub fn of_book(rows: &Rows, column: usize, kind: KeyKind) -> Result<Self, KeyFlaw> {
+    pub fn of_book(rows: &Rows, column: usize, rule: KeyRule) -> Result<Self, KeyFlaw> {
         let reading = rows.sheet.reading();
         let may_have_totals =
             reading.subtotals != Some(Subtotals::None) || reading.footer == Some(Footer::Skip);
@@ -115,11 +135,11 @@ impl Cleaned {
         if may_have_totals && parts.any(is_total) {
             return Err(KeyFlaw::Total);
         }
-        Self::of_row(rows, column, kind)
+        Self::of_row(rows, column, rule)
     }
 
     /// The key in a wanted column of the current row. Each of several columns is one part.
-    pub fn of_row(rows: &Rows, column: usize, kind: KeyKind) -> Result<Self, KeyFlaw> {
+    pub fn of_row(rows: &Rows, column: usize, rule: KeyRule) -> Result<Self, KeyFlaw> {
         let is_cut = |&place: &usize| {
             let is_number = matches!(rows.kind_at(place), FieldKind::Number(_));
             is_number && rows.sheet.text.sheet.is_some() && rows.at(place).len() > SHEET_DIGITS
@@ -134,13 +154,13 @@ impl Cleaned {
             return Err(KeyFlaw::Respelled);
         }
         match &rows.sheet.places[column][..] {
-            [place] => Self::of_field(rows.at(*place), kind),
-            places => Self::of_parts(places.iter().map(|place| rows.at(*place)), kind),
+            [place] => Self::of_field(rows.at(*place), rule),
+            places => Self::of_parts(places.iter().map(|place| rows.at(*place)), rule),
         }
     }
 
-    pub fn of_field(text: &str, kind: KeyKind) -> Result<Self, KeyFlaw> {
-        Self::of_parts(text.split(DIVIDER).map(str::trim), kind)
+    pub fn of_field(text: &str, rule: KeyRule) -> Result<Self, KeyFlaw> {
+        Self::of_parts(text.split(DIVIDER).map(str::trim), rule)
     }
 
     pub fn first_part(&self) -> &str {
@@ -148,20 +168,23 @@ impl Cleaned {
     }
 
     /// The check digits are those of the first part.
-    fn of_parts<'a>(parts: impl Iterator<Item = &'a str>, kind: KeyKind) -> Result<Self, KeyFlaw> {
-        let mut key = String::new();
+    fn of_parts<'a>(parts: impl Iterator<Item = &'a str>, rule: KeyRule) -> Result<Self, KeyFlaw> {
+        let KeyRule { kind, cleaning } = rule;
+        let mut key = String::with_capacity(32);
         for (at, part) in parts.enumerate() {
-            let capitals = part.nfkc().flat_map(char::to_uppercase);
-            let cleaned: String = capitals.filter(|c| c.is_alphanumeric()).collect();
-            if is_missing(part) || matches!(&*cleaned, "" | "NA" | "NONE") {
+            key.extend((at > 0).then_some(DIVIDER));
+            let is_code = at == 0 && kind != KeyKind::Text;
+            let cleaned = match is_code {
+                true => cleaning.push_code(part, &mut key),
+                false => cleaning.push_text(part, &mut key),
+            };
+            if is_missing(part) || matches!(cleaned, "" | "NA" | "NONE") {
                 return Err(KeyFlaw::Missing);
             } else if is_float(part) {
                 return Err(KeyFlaw::Respelled);
-            } else if at == 0 && !is_valid(cleaned.as_bytes(), kind) {
+            } else if is_code && !is_valid(cleaned.as_bytes(), kind) {
                 return Err(KeyFlaw::Invalid(kind));
             }
-            key.extend((at > 0).then_some(DIVIDER));
-            key += &cleaned;
         }
         Ok(Self(key))
     }

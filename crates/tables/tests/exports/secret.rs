@@ -357,27 +357,6 @@ fn a_book_that_was_filed_keeps_the_keys_that_are_doubted_now() {
     assert_eq!(filed(listed(&["Acme|1", "Zenith/2", "M?ller|3", "Orbit|+4711.0"])), 4);
 }
 
-/// Known issue 230.
-#[test]
-#[should_panic(expected = "misses its capitals")]
-fn every_name_matches_its_own_capitals() {
-    for pair in [["Deniz Tekstil", "DENİZ TEKSTİL"], ["Weiß Bau", "WEIẞ BAU"], ["Λάδι", "ΛΑΔΙ"]]
-    {
-        let [usual, capitals] = pair.map(|name| figures(listed(&[name]), "").unwrap());
-        assert!(usual == capitals, "{} misses its capitals", pair[0]);
-    }
-}
-
-/// Known issue 231.
-#[test]
-#[should_panic(expected = "are one key")]
-fn cleaning_keeps_what_tells_two_keys_apart() {
-    for pair in [["ข้าว", "ขาว"], ["Acme|2030-1-15", "Acme|2030-11-5"]] {
-        let [one, other] = pair.map(|name| figures(listed(&[name]), "").unwrap());
-        assert!(one != other, "{pair:?} are one key");
-    }
-}
-
 /// Known issue 233.
 #[test]
 #[should_panic(expected = "was left out")]
