@@ -6,7 +6,6 @@ use crate::{
     failure::Kind,
     job::{JobArgs, Members, READING},
     mark::Mark,
-    results::code_of,
 };
 use anyhow::{Context as _, Result};
 use clap::Args;
@@ -301,10 +300,7 @@ impl Submit {
                 Ok(Some(ask(node, wait)?).filter(|verdict| verdict.next != NextStep::Wait))
             }),
         };
-        // Release 6 refuses so for a night that is called off.
-        verdict.map_err(|error| {
-            if code_of(&error) == Some(Code::Closed) { error } else { inconclusive(error) }
-        })
+        verdict.map_err(inconclusive)
     }
 
     /// Offers a person the revision after the one that is taken. A script only gets the refusal: if it

@@ -140,12 +140,7 @@ impl Client {
     ) -> Result<BookVerdict> {
         let id = own.id.as_ref().map(|id| format!("id={}&", escape(id))).unwrap_or_default();
         let rest = format!("/submissions/{}/verdict?{id}until={}&", own.version, word(goal));
-        match self.poll(&session(name, rest), wait) {
-            Err(error) if error.code() == Some(Code::NotFound) => {
-                self.verdict_of_release_6(name, own, goal, wait)
-            }
-            verdict => verdict,
-        }
+        self.poll(&session(name, rest), wait)
     }
 
     /// What shows that the receipt of the book that counts is for that book.

@@ -7,7 +7,6 @@ mod http;
 mod line;
 mod logins;
 mod proxy;
-mod released;
 pub mod socket;
 mod transport;
 mod trust;

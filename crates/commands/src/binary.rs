@@ -10,13 +10,9 @@ use std::{
     os::unix::{ffi::OsStrExt, process::CommandExt},
     path::{Path, PathBuf},
     process::Command,
-    thread,
-    time::{Duration, Instant},
 };
 use tidewater_api::{Planned, Readiness, Status};
 use tidewater_base::Manifest;
-use tidewater_client::Client;
-use tidewater_filer::Filer;
 use tidewater_folder::{
     Folder,
     release::{self, Unusable},
@@ -52,42 +48,24 @@ pub fn choose() -> Result<()> {
         && bank.config_path().exists()
         && !bank.roster_path().exists();
     if is_joining
-        || wanted < own && is_beyond_release_6(&arguments, &folder)
         || arguments.array_windows().any(is_for_any_folder)
         || !MARKS.iter().any(|mark| folder.join(mark).exists())
     {
         return Ok(());
     }
-    // A package may have dropped the folder's release. The next then finds out whether it is in service.
+    // The release before this one knows what earlier ones lack, and passes the command on. If a package has dropped
+    // the folder's release, the next finds out whether it is in service.
     let is_installed = |it: &u32| !matches!(release::binary(*it), Err(Unusable::Missing(..)));
-    match if wanted > own { Some(wanted) } else { (wanted..own).find(is_installed) } {
+    match if wanted > own { Some(wanted) } else { (wanted..own).rfind(is_installed) } {
         Some(chosen) if env::var(CHOSEN).is_ok_and(|it| it == chosen.to_string()) => {
             let path = release::binary(chosen)?;
             let cause =
                 format!("{} is release {own}; install release {chosen} there", path.display());
             Err(Kind::Failed.because(cause))
         }
-        Some(chosen) => {
-            let is_key = |word: &OsString| word.as_bytes().starts_with(b"--key");
-            if chosen < own
-                && arguments.iter().any(|it| it == "recover")
-                && arguments.iter().any(is_key)
-            {
-                refuse_once_outdated(&bank)?;
-            }
-            Err(run(chosen, arguments))
-        }
+        Some(chosen) => Err(run(chosen, arguments)),
         None => Ok(()),
     }
-}
-
-/// Whether a filer's command needs what release 6 lacks: the daily job, which has to follow the switch, or floors.
-fn is_beyond_release_6(arguments: &[OsString], folder: &Path) -> bool {
-    let is = |verb| arguments.array_windows().any(|words| *words == ["filer", verb]);
-    let names_floor = |word: &OsString| word.as_bytes().starts_with(b"--concentrated-above");
-    is("night")
-        || is("allow") && arguments.iter().any(names_floor)
-        || is("submit") && Filer::open(folder).is_ok_and(|it| it.check_floorless().is_err())
 }
 
 /// Refuses to wait for a node that has missed a switch, and will not follow it until its owner stages the release.
@@ -100,29 +78,6 @@ pub fn refuse_outdated(status: &Status) -> Result<()> {
             "the other banks have switched to release {release} ({version}), which this folder has not \
              staged. Install it, run `tidewater upgrade stage {release}`, and repeat this command"
         ))),
-    }
-}
-
-/// The same for the `recover` of release 6, which would wait for ever. A restored node soon hears how things stand.
-fn refuse_once_outdated(bank: &Folder) -> Result<()> {
-    const STARTING: Duration = Duration::from_secs(5);
-    const JOINING: Duration = Duration::from_secs(30);
-    let (node, began) = (Client::for_folder(bank).within(STARTING), Instant::now());
-    loop {
-        let patience = match node.status() {
-            Ok(status) if status.readiness == Readiness::Outdated => {
-                return refuse_outdated(&status);
-            }
-            Ok(status) if status.readiness >= Readiness::Active || status.has_left() => {
-                return Ok(());
-            }
-            Ok(_) => JOINING,
-            Err(_) => STARTING,
-        };
-        if began.elapsed() >= patience {
-            return Ok(());
-        }
-        thread::sleep(STARTING / 50);
     }
 }
 
@@ -173,8 +128,7 @@ pub fn go_back(folder: &Path) -> Option<Error> {
     let earlier = release_number() - 1;
     release::binary(earlier).ok()?;
     eprintln!(
-        "The members still run release {earlier}, so this folder does too until they switch. That release \
-         needs --via, and a layout that its own `layout new` has made."
+        "The members still run an earlier release, so this folder does too until they switch."
     );
     Some(move_to(folder, earlier))
 }

@@ -32,7 +32,7 @@ pub struct Via {
     /// Whether it serves a daily job. That adds the listeners that members have announced to any that are
     /// given, and waits for as long as it takes.
     #[arg(skip)]
-    pub(crate) is_job: bool,
+    is_job: bool,
 }
 
 /// The same, for a command that waits only if it is told to.

@@ -5,10 +5,10 @@
 //! lone holder's figure. A filer therefore agrees to each. No night settles one for it, since a folder that is put back
 //! from a backup would then take a second.
 
-use super::{Filer, FilingError, Night, Pins};
+use super::{Filer, FilingError, Night};
 use std::path::PathBuf;
 use tidewater_folder::{Error, files::exists};
-use tidewater_program::library::{ClearingText, Disclosure, Floor, clearing_source_with_filers};
+use tidewater_program::library::{ClearingText, Disclosure, Floor};
 use tidewater_tables::{Readers, save};
 
 impl Filer {
@@ -22,20 +22,6 @@ impl Filer {
     /// Refuses a night with another floor.
     pub(super) fn check_floor(&self, night: &Night) -> Result<(), FilingError> {
         floor_of(night).map_or(Ok(()), |floor| self.check(night.name(), floor))
-    }
-
-    /// Refuses the nights of the release before this one, unless it may file without a floor. That release has none,
-    /// and does not know the list.
-    pub fn check_floorless(&self) -> Result<(), FilingError> {
-        let pinned = self.pins()?.programs;
-        let is_pinned = |level| {
-            let sources = [false, true].map(|limit| clearing_source_with_filers(level, limit));
-            sources.iter().any(|source| pinned.contains(&Pins::program(source)))
-        };
-        match [Disclosure::Alerts, Disclosure::Groups].into_iter().any(is_pinned) {
-            true => self.check("a night of the members' release", Floor::None),
-            false => Ok(()),
-        }
     }
 
     fn check(&self, night: &str, floor: Floor) -> Result<(), FilingError> {

@@ -71,7 +71,7 @@ pub enum FilingError {
     Outdated(tidewater_base::Manifest),
     /// A quorum has opened the night under an earlier release, which takes no packet of this one.
     #[error(
-        "the members have yet to switch to this release; until they do, file with `filer submit` from the wheel, which has theirs too"
+        "the members have yet to switch to this release; until they do, file with the wheel, which has theirs too"
     )]
     Ahead,
     /// The book or the night does not fit.

@@ -10,7 +10,7 @@ use question::{has_unknown_unit, is_unknown_mark};
 
 use crate::{
     Error, Reading,
-    sheet::{Sheet, ignores},
+    sheet::Sheet,
     words::{is_currency, is_currency_sign, is_same_text, words},
 };
 
@@ -309,18 +309,6 @@ fn holds_it(column: &str, value: &str, code: &str) -> Option<bool> {
 fn is_rare_code(text: &str) -> bool {
     let code = text.to_ascii_uppercase();
     iso::is_code(&code) && !is_currency(text) && !WORDS.contains(&&*code)
-}
-
-/// Refuses options that name another currency, whatever the file. [`check_columns`] has the same rules.
-pub(crate) fn check_options(reading: &Reading, code: &str) -> Result<(), String> {
-    let names = reading.columns.iter().filter(|(name, _)| *name == "amount");
-    let names = names.filter_map(|(_, own)| Some((own, names_it(own, code)?)));
-    let held = reading.constant.iter().chain(&reading.filters);
-    let held = held.filter_map(|(name, value)| Some((name, holds_it(name, value, code)?)));
-    match first_foreign(names.collect(), held.collect(), |name| ignores(reading, name)) {
-        Some(name) => Err(names_another(name, code)),
-        None => Ok(()),
-    }
 }
 
 /// The first column that names another currency, by the amounts' `names` or by the `values` that all

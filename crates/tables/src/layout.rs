@@ -14,11 +14,8 @@ pub use shape::Seen;
 pub(crate) use shape::Shape;
 
 use crate::{
-    DecimalMark, Error, Reading, Source,
-    currency::{check_options, check_symbol},
-    decimal,
-    filter::NIGHT,
-    format_decimal, plain_lines,
+    DecimalMark, Error, Reading, Source, currency::check_symbol, decimal, format_decimal,
+    plain_lines,
 };
 use ethnum::I256;
 use serde::{Deserialize, Serialize};
@@ -154,17 +151,6 @@ impl Layout {
         if let Some(name) = self.reading.negate.keys().next().filter(|_| own.keep_sign.is_empty()) {
             own.keep_sign.insert(name.clone(), Vec::new());
         }
-    }
-
-    /// Whether it compares dates with the night's, and does not say how to read one such as `01/02/2030`.
-    pub fn lacks_date_order(&self) -> bool {
-        let Reading { date, date_order, filters, .. } = &self.reading;
-        date_order.is_none() && (date.is_some() || filters.values().any(|it| it.contains(NIGHT)))
-    }
-
-    /// Refuses options that hold each book to another currency than the layout's own.
-    pub fn check_currency(&self) -> Result<(), String> {
-        self.currency.iter().try_for_each(|code| check_options(&self.reading, code))
     }
 
     /// Refuses terms that name another currency, or lack an input that it names.

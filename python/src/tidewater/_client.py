@@ -28,7 +28,6 @@ from ._files import BookReading, Data, File, layout_text, load, load_book
 from ._http import RETRY_S, Line, error_of, persist, safe_address, trusting
 from ._jobs import Job, describe_job, describe_night, describe_tables
 from ._night import DailyJob
-from ._released import verdict_of_release_6
 from ._saving import Part, StrPath, replace_result, replace_terms, save
 from ._sending import Sending
 from ._spelling import spell
@@ -492,16 +491,8 @@ class Client(Control):
         path = f"{_session(session)}/submissions/{saved['version']}"
         asked = f"{path}/verdict?{_query(id=saved['id'], until=until)}&"
         try:
-            try:
-                return dict(self._line.poll(asked, lambda said: said["next"] != "wait", timeout))
-            except RefusedError as refusal:
-                if refusal.code != "not-found":
-                    raise
-            return verdict_of_release_6(self._line, _session(session), saved, until, timeout)
+            return dict(self._line.poll(asked, lambda said: said["next"] != "wait", timeout))
         except RefusedError as refusal:
-            # Release 6 refuses so for a night that is called off.
-            if refusal.code == "closed":
-                raise
             raise TidewaterError(f"the book is saved, and may count: {refusal}") from refusal
 
     def receipt(self, session: str, *, proof: StrPath | None = None) -> Json:

@@ -49,11 +49,9 @@ impl Via {
                     _ => filer.check_release(via).and(Err(cause)),
                 });
                 let night = found.map_err(|cause| match cause {
-                    // The release before has no daily job, and would not know the command.
-                    FilingError::Ahead if !self.is_job => match filer.check_floorless() {
-                        Ok(()) => binary::go_back(filer.path()).unwrap_or_else(|| classify(cause)),
-                        Err(refusal) => classify(refusal),
-                    },
+                    FilingError::Ahead => {
+                        binary::go_back(filer.path()).unwrap_or_else(|| classify(cause))
+                    }
                     _ => follow_or_classify(filer, cause),
                 });
                 let night = night?;

@@ -149,19 +149,6 @@ fn words_that_may_name_another_currency_need_a_person() {
 }
 
 #[test]
-fn a_layout_that_holds_books_to_another_currency_is_known_without_a_book() {
-    let check =
-        |lines: &str| Layout::parse("l", &format!("{USUAL}{lines}")).unwrap().check_currency();
-    for lines in ["constant = ccy=Indian Rupee", "column = amount=Amount (Canadian dollars)"] {
-        assert!(check(lines).is_err_and(|cause| cause.contains("must be in USD")));
-    }
-    for lines in ["constant = ccy=978\nignore = ccy", "where = ccy=EUR\ncolumn = amount=AmountUSD"]
-    {
-        assert_eq!(check(lines), Ok(()));
-    }
-}
-
-#[test]
 fn blanks_in_the_sample_excuse_no_later_subtotal() {
     let book = |last: &str| {
         format!(

@@ -32,12 +32,6 @@ pub(super) fn test_run<'a>(folder: &'a Path, scratch: &'a Path) -> Vec<&'a OsStr
     [&words[..], &[folder.as_ref(), "--scratch".as_ref(), scratch.as_ref()]].concat()
 }
 
-/// The conditions that the node which has started this probe can keep to.
-pub(crate) fn callers_conditions() -> Vec<String> {
-    let named = std::env::var(CONDITIONS_VARIABLE).unwrap_or_default();
-    named.split_terminator(',').map(String::from).collect()
-}
-
 /// What a release says of itself once it has passed its check.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probed {

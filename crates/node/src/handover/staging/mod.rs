@@ -30,7 +30,7 @@ mod staged;
 mod status;
 mod testing;
 
-pub(crate) use contract::{KEPT_SHARES, callers_conditions};
+pub(crate) use contract::KEPT_SHARES;
 pub use contract::{Probed, TestEvent, TestOrder};
 pub(crate) use orders::{approve, stage, unstage};
 pub(crate) use staged::{Staged, forget, keep};

@@ -30,8 +30,8 @@ fn needs_converter(folder: &Folder, from: u32, own: u32) -> Error {
     let step = format!(
         "it belongs to release {from}, which only release {CONVERTER} (version 0.5) converts, so nothing was \
          changed.{switch} Install this version's package, which has that binary as ../{CONVERTER}/tidewater. \
-         Write {CONVERTER} to the file `release` in the bank's folder, and start the node. Then run \
-         `tidewater upgrade stage {own}`"
+         Write {CONVERTER} to the file `release` in the bank's folder, and start the node. Then stage each \
+         later release in turn, up to `tidewater upgrade stage {own}`"
     );
     Error::file(folder.data_path(), step)
 }

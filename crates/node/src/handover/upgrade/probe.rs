@@ -5,12 +5,8 @@ use super::{
     succession::{draft, last_roster, lineage, lineage_to},
 };
 use crate::{
-    Config, Error, Folder, RosterFile,
-    archive::disk_name,
-    handover::staging::{Probed, callers_conditions},
-    proposals, resources,
-    standing::store,
-    tls::Certified,
+    Config, Error, Folder, RosterFile, archive::disk_name, handover::staging::Probed, proposals,
+    resources, standing::store, tls::Certified,
 };
 use std::collections::BTreeMap;
 use tidewater_base::{Disk, Roster};
@@ -19,11 +15,9 @@ use tidewater_protocol::{
     archive::{CERTIFICATES, PROPOSALS, listing},
     ledger::Lasting,
     orders::is_night_of,
-    series::{Document, StandingTerms},
     this_manifest, this_release,
 };
 use tidewater_store::released;
-use tidewater_tables::Layout;
 
 /// The free disk that the new roster needs to start, beside the copy.
 const SPARE: u64 = 16 << 20;
@@ -37,17 +31,12 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
     let (manifest, config, roster) = (this_manifest()?, folder.config()?, folder.roster()?);
     // First, as every other check takes some of that room.
     check_room(folder)?;
-    let mut advice = Vec::new();
-    if let Some(state) = state {
-        let state = check_state(folder, &roster, state)?;
-        check_conditions(folder, &callers_conditions())?;
-        advice.extend(advise_on_scales(folder, &state)?);
-    }
+    state.map_or(Ok(()), |state| check_state(folder, &roster, state))?;
     let (resources, banks) =
         (resources::measure(folder, &config, &roster), RosterFile::from(&roster).names());
     check_certificates(folder, &config)?;
     check_archive(folder)?;
-    let mut faults = faulty_layouts(folder)?;
+    let mut faults = Vec::new();
     for (prefix, night) in nights(folder)? {
         let needs = proposals::needs(&night, &banks);
         if let Err(cause) = needs.and_then(|needs| proposals::check_resources(&needs, &resources)) {
@@ -60,14 +49,14 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
     {
         return Err(Error::start(fault));
     }
-    advice.extend(faults.iter().map(|fault| format!("once the node has switched, {fault}")));
-    advice.extend(advise_on_dates(folder)?);
+    let advice =
+        faults.iter().map(|fault| format!("once the node has switched, {fault}")).collect();
     let conditions = conditions::needed_of(owner(folder)?);
     Ok((Probed { manifest, conditions }, advice))
 }
 
 /// Refuses a state that this release cannot read.
-fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<Lasting, Error> {
+fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<(), Error> {
     if Lasting::is_too_old(state) {
         let from = owner(folder)?;
         return Err(Error::Start(format!(
@@ -78,14 +67,8 @@ fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<Lasting
     }
     let unread = || Error::start("this release cannot read the ledger's lasting state");
     let state = Lasting::decode(state).ok_or_else(unread)?;
-    Ledger::starting_from(roster, state.clone());
-    Ok(state)
-}
-
-/// Refuses a node that could vote for the switch in a state that this release cannot take over.
-pub(super) fn check_conditions(folder: &Folder, can_keep: &[String]) -> Result<(), Error> {
-    let checked = conditions::check(owner(folder)?, can_keep);
-    if checked.is_err() && has_switched(folder)? { Ok(()) } else { checked }
+    Ledger::starting_from(roster, state);
+    Ok(())
 }
 
 /// Whether the folder proves that a quorum has switched to this release. The node's state may then be an old one,
@@ -93,51 +76,6 @@ pub(super) fn check_conditions(folder: &Folder, can_keep: &[String]) -> Result<(
 fn has_switched(folder: &Folder) -> Result<bool, Error> {
     let old = || draft(folder, owner(folder)?);
     Ok(reread(|| lineage_to(this_release()?, folder, &mut old()?, &|_| None))?.is_some())
-}
-
-/// Names each series whose nights would wait after the switch, until its tables are published again.
-fn advise_on_scales(folder: &Folder, state: &Lasting) -> Result<Vec<String>, Error> {
-    let archive = &mut reread(|| draft(folder, owner(folder)?))?;
-    let advice = state.series.iter().filter_map(|(prefix, series)| {
-        let terms: StandingTerms = Document::load(archive, series.terms.digest)?.read().ok()?;
-        let digests = series.version.as_ref()?.tables();
-        let [published, reviewed] =
-            digests.map(|digest| Document::load(archive, digest)?.tables().ok());
-        let cause = terms.check_scale(&published?, &reviewed?).err()?;
-        Some(format!("this release approves no night of the series {prefix}, as {cause}"))
-    });
-    Ok(advice.collect())
-}
-
-/// Names each order whose layout names another currency in words that the earlier release did not
-/// know. Each of its books would be refused at the cut-off.
-fn faulty_layouts(folder: &Folder) -> Result<Vec<String>, Error> {
-    let orders = reread(|| Ok(store::all(&mut draft(folder, owner(folder)?)?)))?;
-    let faults = orders.values().filter_map(|order| {
-        let layout = Layout::parse("", order.layouts().next()?).map_err(|fault| fault.cause);
-        let cause = layout.and_then(|layout| layout.check_currency()).err()?;
-        Some(format!(
-            "the layout of the series {:?} would refuse every book: {cause}. Mend it, and give \
-             it to `schedule set --layout`",
-            order.timetable.prefix
-        ))
-    });
-    Ok(faults.collect())
-}
-
-/// Only a book shows whether its dates need an order, so this cannot refuse.
-fn advise_on_dates(folder: &Folder) -> Result<Option<String>, Error> {
-    let orders = reread(|| Ok(store::all(&mut draft(folder, owner(folder)?)?)))?;
-    let lacks_order = |text| Layout::parse("", text).is_ok_and(|it| it.lacks_date_order());
-    let unordered = orders.values().filter(|order| order.layouts().next().is_some_and(lacks_order));
-    let prefixes = Vec::from_iter(unordered.map(|order| &*order.timetable.prefix)).join(", ");
-    Ok((!prefixes.is_empty()).then(|| {
-        format!(
-            "the layouts of these series check a date, and state no order for one such as 01/02/2030: \
-             {prefixes}. If their books have such dates, add a line such as `date-order = dmy` now, or \
-             they are refused on days 1 to 12"
-        )
-    }))
 }
 
 /// Nothing of the earlier release is erased before the copy is whole, so only what is free now counts.

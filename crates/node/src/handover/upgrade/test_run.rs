@@ -4,7 +4,7 @@
 //! fingerprint of its own, so nothing that it signs or deals means anything to a real roster.
 
 use super::{
-    probe::{check_archive, check_conditions, check_room, nights},
+    probe::{check_archive, check_room, nights},
     sample::shortened,
 };
 use crate::{
@@ -85,10 +85,9 @@ pub fn test_run(
     run.node.hub().is_test_run.get_or_init(|| ());
     // Only now, as the others do not wait for a member that is slow to read its archive.
     let mut nights = nights(folder)?;
-    let (own_folder, can_keep) = (folder.clone(), order.conditions.clone());
+    let own_folder = folder.clone();
     let check = thread::spawn(move || {
         room?;
-        check_conditions(&own_folder, &can_keep)?;
         check_archive(&own_folder)
     });
     run.until(|status| Ok(status.readiness >= Readiness::Active))?;
