@@ -65,11 +65,13 @@ fn run(script: &str, folder: &Path) -> String {
 }
 
 /// Packages this build, and puts the package's binary first on the path. Without `dpkg` that is the
-/// tarball's. A new consortium never runs the package's earlier release, so a script stands in for that.
+/// tarball's. A new consortium never runs the package's earlier releases, so scripts stand in for those.
 const INSTALL: &str = r#"
-printf '#!/bin/sh\n[ "$2" = probe ] && echo %q\n' "{\"release\": $((release - 1))}" >earlier
-chmod 755 earlier
-"$repository/deploy/package" packages "$(command -v tidewater)" earlier
+for number in $(seq 5 $((release - 1))); do
+    printf '#!/bin/sh\n[ "$2" = probe ] && echo %q\n' "{\"release\": $number}" >earlier-$number
+done
+chmod 755 earlier-*
+"$repository/deploy/package" packages "$(command -v tidewater)" $(ls -vr earlier-*)
 (cd packages && sha256sum --check SHA256SUMS)
 mkdir unpacked
 tar -xf packages/*.tar.gz -C unpacked --strip-components 1
@@ -83,7 +85,7 @@ if command -v dpkg; then
     cmp installed/usr/lib/systemd/system/tidewater.service unpacked/deploy/tidewater.service
     cmp installed/usr/share/doc/tidewater/docs/start/tutorial.md "$repository/docs/start/tutorial.md"
     cmp installed/usr/bin/tidewater unpacked/tidewater
-    [ "$(ls -v installed/usr/lib/tidewater | xargs)" = "$((release - 1)) $release" ]
+    [ "$(ls -v installed/usr/lib/tidewater)" = "$(seq 5 $release)" ]
     PATH=$PWD/installed/usr/bin:$PATH
 fi
 "#;
@@ -137,7 +139,7 @@ fn the_page_on_staging_rehearses_a_whole_switch() {
     let root = tempfile::tempdir().unwrap();
     let page = on_free_ports(blocks(include_str!("../docs/reference/upgrades.md")).concat());
     let transcript = run(&format!("export TMPDIR=$PWD\n{page}"), root.path());
-    for line in ["is staged at 3 of 4 members", "needs release 8", "Release 8 is in service."] {
+    for line in ["is staged at 3 of 4 members", "needs release 9", "Release 9 is in service."] {
         assert!(transcript.contains(line), "{line}\n{transcript}");
     }
     assert_eq!(transcript.lines().filter(|line| *line == "Stopped.").count(), 4);
