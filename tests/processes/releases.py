@@ -12,13 +12,12 @@ from typing import Any
 import pytest
 from consortium import BANKS, PATIENCE, Consortium, Done, Node, each, soon, start, utc
 
-LAST_RELEASE, LAST_OUTSIDER = "tidewater-0.5.0", "tidewater-outsider-0.5.0"
-PACKAGED = "tidewater-0.5.1"
-"""The build of the last release that this one's package has."""
-FIRST_BUILD = "tidewater-0.6.0"
-"""The first build of this release, which shares a roster with this one."""
-RELEASE_FIVE = "tidewater-0.4.2"
-"""Folders of release 5 need it for their switch to release 6."""
+LAST_RELEASE, LAST_OUTSIDER = "tidewater-0.6.0", "tidewater-outsider-0.6.0"
+"""The first build of the last release."""
+EARLIER = {5: "tidewater-0.4.2", 6: "tidewater-0.5.1", 7: "tidewater-0.6.1"}
+"""The builds of earlier releases that this one's package has."""
+PACKAGED, PACKAGED_OUTSIDER = EARLIER[max(EARLIER)], "tidewater-outsider-0.6.1"
+CONVERTER = 6
 SEVEN = [*BANKS, "elm", "fir", "ginkgo"]
 LAST_END = 25 * 60
 """A test run ends this long after its approved time at the latest."""
@@ -74,9 +73,16 @@ class Package:
         return path
 
     def go_back_to(self, build: str) -> None:
-        """Adds this build of the last release, which is then `tidewater` and makes new folders."""
+        """Adds this earlier build, which is then `tidewater` and makes new folders."""
+        release = next((it for it in EARLIER if EARLIER[it] == build), OWN - 1)
+        self.add_earlier(release + 1)
         self.link.unlink()
-        self.link.symlink_to(self.place(f"lib/{OWN - 1}", built(build)))
+        self.link.symlink_to(self.place(f"lib/{release}", built(build)))
+
+    def add_earlier(self, oldest: int = CONVERTER) -> None:
+        """Adds the earlier releases, from the oldest that the test's folders can need."""
+        for release in range(oldest, OWN):
+            self.place(f"lib/{release}", built(EARLIER[release]))
 
     def wrap(self, release: int, **commands: str) -> Path:
         """Installs a script that notes its calls, with these lines for `probe` or `test_run`."""
@@ -109,21 +115,38 @@ def wait(nodes: Sequence[Node], release: int = NEXT) -> None:
 
 
 def switch_to(release: int, ready: Sequence[Node], *options: object) -> None:
-    """These nodes, of which three must pass, switch now by their own clock."""
+    """These nodes switch now by their own clock, once a quorum has passed."""
     stage(ready, release)
-    at = utc("%FT%TZ", ready[0].json("status")["now_unix_ms"] / 1000)
-    approval = ["upgrade", "approve", release, "--at", at, "--need", 3, "--force"]
+    status = ready[0].json("status")
+    at, need = utc("%FT%TZ", status["now_unix_ms"] / 1000), status["quorum"]
+    approval = ["upgrade", "approve", release, "--at", at, "--need", need, "--force"]
     each(lambda node: node.ok(*approval, *options), ready)
     wait(ready, release)
 
 
+def switch_to_this_release(nodes: Sequence[Node], revision: int = 1) -> None:
+    """They make each switch that is due, the first under this revision."""
+    for step, release in enumerate(range(release_of(nodes[0]) + 1, OWN + 1)):
+        switch_to(release, nodes, "--revision", revision + step)
+
+
+def follow_to_this_release(node: Node) -> None:
+    """A running node makes each switch that it has missed."""
+    while True:
+        assert is_outdated(node)
+        stage([node], release := release_of(node) + 1)
+        wait([node], release)
+        if release == OWN:
+            return
+
+
 def convert(consortium: Consortium, package: Package, case: str) -> list[Node]:
-    """Takes recorded folders of one of the first four releases to this one, by way of the last."""
-    package.place(f"lib/{OWN - 1}", built(PACKAGED))
-    consortium.binary = str(package.root / f"lib/{OWN - 1}/tidewater")
+    """Takes recorded folders of one of the first four releases to this one."""
+    package.add_earlier()
+    consortium.binary = str(package.root / f"lib/{CONVERTER}/tidewater")
     start(nodes := consortium.unpack(case))
     each(lambda node: node.ok("status", "--wait"), nodes)
-    switch_to(OWN, nodes)
+    switch_to_this_release(nodes)
     consortium.binary = "tidewater"
     for node in nodes:
         node.binary = "tidewater"

@@ -10,8 +10,8 @@ from typing import Any
 
 import pytest
 from codes import INVALID, REFUSED
-from consortium import LAYOUT, Consortium, Node, each, order, start, utc
-from releases import FIRST_BUILD
+from consortium import LAYOUT, PATIENCE, Consortium, Node, each, order, soon, utc
+from releases import LAST_RELEASE, OWN, Package, switch_to
 from steps import HOUR, call, everyone, open_by_order, secret_of
 from test_control import ask, impose, token
 from test_recovery import recover, wipe
@@ -104,15 +104,10 @@ def test_a_query_needs_consent_for_an_array_that_names_a_peer(series: Series) ->
     assert not alder.session(TONIGHT).get("approved")
 
 
-def test_an_order_of_the_first_build_runs_on_only_if_it_needs_no_consent(
-    consortium: Consortium,
+def test_an_order_of_the_last_release_runs_on_only_if_it_needs_no_consent(
+    consortium: Consortium, package: Package
 ) -> None:
-    def restart(binary: str, node: Node) -> None:
-        node.kill()
-        node.binary = binary
-        start([node])
-
-    consortium.binary = FIRST_BUILD
+    package.go_back_to(LAST_RELEASE)
     alder, birch, *_ = nodes = consortium.found()
     source = AMOUNTS + "output o[cell]: decimal(2) = sum(select(index(bank) == 0, amount, 0), bank)"
     cutoff, layout = (
@@ -124,7 +119,8 @@ def test_an_order_of_the_first_build_runs_on_only_if_it_needs_no_consent(
     everyone(nodes, "watch", night := utc("own-%F", cutoff), "--until", "open")
     clearing = open_by_order(consortium, nodes)
 
-    restart("tidewater", alder)
+    switch_to(OWN, nodes)
+    assert soon(lambda: alder.session(clearing).get("phase") == "open", PATIENCE)
     assert OPTION in alder.ok("status") and OPTION in alder.ok("schedule", "show", "own")
     book = consortium.write("book.csv", "cell,amount\na,300.00\n")
     refused = alder.answer("submit", night, book)
@@ -138,7 +134,6 @@ def test_an_order_of_the_first_build_runs_on_only_if_it_needs_no_consent(
         consortium.write("total.tw", AMOUNTS + "output o: decimal(2) = sum(amount)"),
     ]
     mended = [*order("own", cutoff, 120, layout), *total, *picking[-2:]]
-    restart("tidewater", birch)
     for command in ([*mended, "--revision", 2], ["schedule", "clear", "own", "--revision", 2]):
         birch.ok(*command)
         assert OPTION in birch.answer("submit", night, book, "--layout", layout).stderr
@@ -147,9 +142,7 @@ def test_an_order_of_the_first_build_runs_on_only_if_it_needs_no_consent(
 
     assert alder.answer(*picking, OPTION).returncode == REFUSED
     alder.ok(*picking, OPTION, "--revision", 2)
-    restart(FIRST_BUILD, alder)
     alder.ok("schedule", "holidays", "own", "--add", "2099-01-01")
-    restart("tidewater", alder)
     # The night that is open keeps the consent that it had.
     alder.ok(*mended, "--revision", 3)
     alder.ok("submit", night, book)

@@ -4,8 +4,8 @@ import shutil
 
 from codes import UNSOUND
 from consortium import LAYOUT, Consortium, Node
-from releases import OWN, Package, release_of
-from test_staging_readiness import found_on_the_last_release
+from releases import CONVERTER, OWN, Package, release_of
+from test_staging_readiness import found_on_release_six
 
 import tidewater
 
@@ -41,10 +41,10 @@ def test_no_night_settles_a_filers_floor(consortium: Consortium) -> None:
     pinned.ok(*file, "--session", "night-3")
 
 
-def test_the_last_release_sends_no_book_against_a_filers_floor(
+def test_release_six_sends_no_book_against_a_filers_floor(
     consortium: Consortium, package: Package
 ) -> None:
-    alder, *_ = nodes = found_on_the_last_release(consortium, package)
+    alder, *_ = nodes = found_on_release_six(consortium, package)
     consortium.binary = str(package.root / f"lib/{OWN}/tidewater")
     (strict, gone_back), register, file = consortium.admit_filers(2, alder)
     consortium.open("night-1", nodes, [*consortium.clearing, *register])
@@ -52,6 +52,6 @@ def test_the_last_release_sends_no_book_against_a_filers_floor(
     assert is_refused(strict, file, "night-1")
 
     gone_back.ok(*file, "--session", "night-1")
-    assert release_of(gone_back) == OWN - 1
+    assert release_of(gone_back) == CONVERTER
     gone_back.ok("filer", "allow", "--concentrated-above", 5000)
     assert is_refused(gone_back, [*file, "--revision", 2], "night-1")

@@ -15,7 +15,7 @@ from releases import OWN, Package
 from steps import HOUR, everyone, restore
 from test_filer_night import out
 from test_midnight import open_market, stop
-from test_staging_readiness import found_on_the_last_release
+from test_staging_readiness import found_on_release_six
 
 import tidewater
 
@@ -42,10 +42,10 @@ def test_the_job_finds_its_night_while_the_members_lack_their_orders(
     assert has_receipt()
 
 
-def test_before_the_switch_the_job_says_that_the_members_are_behind(
+def test_the_job_says_that_members_of_release_six_are_behind(
     consortium: Consortium, package: Package
 ) -> None:
-    alder, *_ = nodes = found_on_the_last_release(consortium, package)
+    alder, *_ = nodes = found_on_release_six(consortium, package)
     consortium.binary = str(package.root / f"lib/{OWN}/tidewater")
     (fund,), register, file = consortium.admit_filers(1, alder)
     consortium.open("night-1", nodes, [*consortium.clearing, *register])

@@ -19,7 +19,7 @@ from releases import (
     LAST_RELEASE,
     OWN,
     PACKAGED,
-    RELEASE_FIVE,
+    PACKAGED_OUTSIDER,
     Package,
     built,
     is_outdated,
@@ -28,10 +28,12 @@ from releases import (
     release_of,
     stage,
     switch_to,
+    switch_to_this_release,
     version,
     wait,
 )
 from test_kept import held, table
+from test_old_folders import assert_reads_the_same
 from test_staging_faults import back_up, kills_at_syncs, restore
 
 pytestmark = pytest.mark.usefixtures("own_network")
@@ -57,7 +59,7 @@ class Recorded:
         each(lambda node: node.configure(compute_threads="2"), self.nodes)
         self.via = [f"--via=http://127.0.0.1:{port}" for port in PORTS]
         # The outsiders have this build's wheel, which runs the last release until the switch.
-        package.place(f"wheel/{LAST}", built(LAST_OUTSIDER))
+        package.place(f"wheel/{LAST}", built(PACKAGED_OUTSIDER))
         wheel = str(package.place(f"wheel/{OWN}", built("tidewater-outsider")))
         self.outsiders = [
             Node(self.root / name, wheel) for name in ["fund", "trust", "supervisor", "sec"]
@@ -65,12 +67,11 @@ class Recorded:
         self.fund, self.trust, self.supervisor, self.publisher = self.outsiders
         self.cutoffs: dict[str, int] = json.loads((self.root / "nights.json").read_text())
         self.nights = list(self.cutoffs)
-        self.keeps = case != "sixth-unkept"
         clock.move(self.cutoffs[self.nights[0]] + 600)
 
     def sessions_of(self, night: str) -> list[str]:
         """A night, and that of the series which reads it."""
-        return [night, night.replace("nightly", "rolling")] if self.keeps else [night]
+        return [night, night.replace("nightly", "rolling")]
 
     def seen_by(self, node: Node) -> dict[str, str]:
         """The bank's tables, reports and receipts of the recorded sessions, which all verify."""
@@ -78,7 +79,7 @@ class Recorded:
         shutil.rmtree(out, ignore_errors=True)
         clearing = ["monday", self.nights[0]]
         filed = [*clearing, "tuesday", "wide", "wrapping"]
-        for name in {*filed, *self.sessions_of(self.nights[0]), *["query"] * self.keeps}:
+        for name in {*filed, *self.sessions_of(self.nights[0]), "query"}:
             node.ok("result", name, "--wait", "--out", out / name)
             node.ok("verify", out / name)
         for name in clearing:
@@ -146,23 +147,14 @@ def take_the_bug_fix_build(package: Package, nodes: Sequence[Node]) -> None:
 
 
 @pytest.mark.parametrize(
-    ("case", "packaged", "kills"),
-    [
-        ("sixth-unkept", [0, 1, 2], True),
-        ("sixth-settled", [0, 1, 2, 3], True),
-        ("sixth-settled", [0, 1, 2, 3], False),
-    ],
-    ids=["mixed-builds", "kept-nights", "healthy"],
+    ("packaged", "kills"),
+    [([], True), ([1, 3], True), ([0, 1, 2, 3], False)],
+    ids=["first-build", "mixed-builds", "healthy"],
 )
 def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
-    consortium: Consortium,
-    package: Package,
-    clock: Clock,
-    case: str,
-    packaged: list[int],
-    kills: bool,
+    consortium: Consortium, package: Package, clock: Clock, packaged: list[int], kills: bool
 ) -> None:
-    old = Recorded(consortium, package, clock, case, LAST_RELEASE)
+    old = Recorded(consortium, package, clock, "seventh-settled", LAST_RELEASE)
     alder, birch, cedar, dogwood = nodes = old.nodes
     ready, (first, second, third) = nodes[:3], old.nights
     take_the_bug_fix_build(package, [nodes[index] for index in packaged])
@@ -195,12 +187,12 @@ def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
     stage([dogwood], OWN)
     wait([dogwood], OWN)
     assert each(old.seen_by, nodes) == before
+    each(assert_reads_the_same, nodes)
     assert (alder.folder / "audit.log").read_text().startswith(audited)
     assert "only its certificate" in birch.answer("result", "discarded").stderr
     alder.ok("result", "discarded")
     old.outsiders_have(first, NETS)
-    if old.keeps:
-        assert old.ask(first, nodes) == NETS
+    assert old.ask(first, nodes) == NETS
 
     # Backups of the last release's folders. Then a lost disk, and the records of that release.
     for node in [alder, birch]:
@@ -211,7 +203,7 @@ def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
         node.ok("status", "--wait")
         assert old.seen_by(node) == before[nodes.index(node)]
     alder.ok("--token-file", old.root / "ledger.token", "results")
-    assert alder.json("audit", "verify")["unsigned_lines"] >= len(audited.splitlines())
+    assert alder.json("audit", "verify")["unsigned_lines"] == 0
     for token in [old.root / "revoked.token", late_token]:
         assert alder.answer("--token-file", token, "results").returncode == REFUSED
     assert "no standing order" in birch.ok("schedule", "show", "cleared")
@@ -249,7 +241,7 @@ def test_a_series_and_its_outsiders_go_on_and_nothing_is_lost(
 def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(
     consortium: Consortium, package: Package, clock: Clock
 ) -> None:
-    old = Recorded(consortium, package, clock, "sixth-midnight", PACKAGED)
+    old = Recorded(consortium, package, clock, "seventh-midnight", PACKAGED)
     *ready, dogwood = nodes = old.nodes
     second = old.nights[1]
     # It is alone, so it learns nothing.
@@ -257,11 +249,6 @@ def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(
     before = old.seen_by(dogwood)
     dogwood.kill()
     old.close(second, ready, NETS)
-    # The switch would wait for its shares of what was kept without it.
-    assert soon(lambda: all(held(node).get(second) for node in ready), PATIENCE)
-    for night in ready[0].json("kept"):
-        if night["state"] == "kept" and "dogwood" not in night["holders"]:
-            each(lambda node, name=night["name"]: node.ok("forget", name), ready)
     switch_to(OWN, ready)
 
     shutil.rmtree(package.root / f"lib/{LAST}")
@@ -274,18 +261,12 @@ def test_a_bank_that_was_killed_in_mid_night_needs_only_this_release(
     old.outsiders_have(second, NETS)
 
 
-@pytest.mark.parametrize(
-    ("case", "build", "first"),
-    [
-        ("sixth-unkept", PACKAGED, 1),
-        *(("sixth-settled", PACKAGED, first) for first in (1, 2, 3)),
-    ],
-)
+@pytest.mark.parametrize("first", [1, 2, 3])
 @pytest.mark.long
 def test_a_recorded_folder_opens_whole_after_a_kill_at_each_write_of_the_switch(
-    consortium: Consortium, package: Package, clock: Clock, case: str, build: str, first: int
+    consortium: Consortium, package: Package, clock: Clock, first: int
 ) -> None:
-    old = Recorded(consortium, package, clock, case, build)
+    old = Recorded(consortium, package, clock, "seventh-settled", PACKAGED)
     *others, dogwood = nodes = old.nodes
     start(nodes)
     before, old_store = old.seen_by(dogwood), dogwood.json("status")["roster"]
@@ -295,14 +276,34 @@ def test_a_recorded_folder_opens_whole_after_a_kill_at_each_write_of_the_switch(
     wait(others, OWN)
     for _ in kills_at_syncs(dogwood, OWN, old_store, first, old.root):
         assert old.seen_by(dogwood) == before
-    if old.keeps:
-        assert old.ask(old.nights[0], nodes) == NETS
+    assert old.ask(old.nights[0], nodes) == NETS
 
 
-def test_a_draft_of_the_last_release_shows_its_figures_without_the_salt(
+def test_a_series_of_release_six_and_its_outsiders_go_on_after_every_switch(
     consortium: Consortium, package: Package, clock: Clock
 ) -> None:
-    old = Recorded(consortium, package, clock, "sixth-settled", LAST_RELEASE)
+    package.add_earlier()
+    old = Recorded(consortium, package, clock, "sixth-settled", PACKAGED)
+    nodes, (first, second, _) = old.nodes, old.nights
+    start(nodes)
+    before = each(old.seen_by, nodes)
+    switch_to_this_release(nodes)
+    assert each(old.seen_by, nodes) == before
+    each(assert_reads_the_same, nodes)
+    assert old.ask(first, nodes) == NETS
+    old.outsiders_have(first, NETS)
+    each(lambda node: node.ok("watch", second, "--until", "open"), nodes)
+    consortium.file(second, nodes)
+    old.file(old.trust, second)
+    old.file(old.fund, second)
+    old.close(second, nodes, ["acme/fx,2477.50", "acme/rates,7.25", "zen/fx,-11.50"])
+
+
+def test_a_draft_of_release_six_shows_its_figures_without_the_salt(
+    consortium: Consortium, package: Package, clock: Clock
+) -> None:
+    package.add_earlier()
+    old = Recorded(consortium, package, clock, "sixth-settled", PACKAGED)
     root, fund, night = old.root, old.fund, old.nights[0]
     (fund.folder / "release").write_text(f"{OWN}\n")
     (fund.folder / "filer.salt").unlink()
@@ -316,13 +317,11 @@ def test_a_draft_of_the_last_release_shows_its_figures_without_the_salt(
 def test_a_filers_key_alone_gets_no_label_of_release_five(
     consortium: Consortium, package: Package, clock: Clock
 ) -> None:
-    package.place("lib/5", built(RELEASE_FIVE))
-    package.place(f"lib/{LAST}", built(PACKAGED))
+    package.add_earlier(5)
     nodes, root = consortium.unpack("fifth-settled"), consortium.root
     night, cutoff = next(iter(json.loads((root / "nights.json").read_text()).items()))
     clock.set(cutoff + 600, nodes)
-    switch_to(LAST, nodes)
-    switch_to(OWN, nodes, "--revision", 2)
+    switch_to_this_release(nodes)
     fund, thief = (Node(root / name, "tidewater-outsider") for name in ["fund", "thief"])
     (fund.folder / "release").write_text(f"{OWN}\n")
     shutil.copytree(fund.folder, thief.folder, ignore=shutil.ignore_patterns("nights"))

@@ -16,11 +16,11 @@ import pytest
 from clock import before_noon
 from codes import INVALID, REFUSED, TIMEOUT, UNAVAILABLE
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
-from releases import OWN, Package, switch_to
+from releases import CONVERTER, Package, switch_to_this_release
 from steps import HOUR, call, everyone, secret_of, warnings
 from test_night import Job, both
 from test_recovery import recover, wipe
-from test_staging_readiness import found_on_the_last_release
+from test_staging_readiness import found_on_release_six
 
 import tidewater
 
@@ -543,10 +543,10 @@ def test_a_corrected_draft_is_taken_under_a_newer_layout_too(consortium: Consort
     assert (again.returncode, "revision 2 of the book" in again.stderr) == (REFUSED, True), again
 
 
-def test_the_last_releases_layouts_and_groups_keep_running_or_staging_names_the_step(
+def test_layouts_and_groups_of_release_six_keep_running_or_staging_names_the_step(
     consortium: Consortium, package: Package
 ) -> None:
-    alder, birch, *_ = nodes = found_on_the_last_release(consortium, package)
+    alder, birch, *_ = nodes = found_on_release_six(consortium, package)
     twins = consortium.write("twins.csv", CATALOGUE + "acme/ir,Acme,1\n")
     cutoff = time.time() + 3600
     night = f"night-{utc('%F', cutoff)}"
@@ -555,11 +555,11 @@ def test_the_last_releases_layouts_and_groups_keep_running_or_staging_names_the_
     rupees = consortium.write("rupees.txt", USUAL + "constant = ccy=Indian Rupee\n")
     each(lambda node: node.ok(*terms, *usual), nodes[1:])
     alder.ok(*terms, "--layout", rupees)
-    refused = alder.answer("upgrade", "stage", OWN)
+    refused = alder.answer("upgrade", "stage", CONVERTER + 1)
     assert refused.returncode != 0 and "schedule set --layout" in refused.stderr, refused
     alder.ok(*terms, *usual, "--revision", 2)
 
-    switch_to(OWN, nodes)
+    switch_to_this_release(nodes)
     birch.ok("watch", night, "--until", "open")
     (folder := consortium.root / "date=today").mkdir()
     birch.ok("check", consortium.book("400.00").rename(folder / "book.csv"), "--session", night)

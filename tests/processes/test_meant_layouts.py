@@ -7,7 +7,7 @@ import pytest
 from clock import before_noon
 from codes import INVALID, TIMEOUT, UNAVAILABLE
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
-from releases import FIRST_BUILD
+from releases import LAST_RELEASE, OWN, Package, switch_to
 from steps import DAY, HOUR, call, everyone, secret_of, warnings
 from test_layouts import USUAL, ReplacedLayout
 from test_night import Job, both
@@ -193,23 +193,15 @@ def test_a_correction_that_no_quorum_has_heard_of_holds_no_receipt_back(
     assert "Revision 1 of the book for monday is accepted" in alder.run("receipt", "monday").stdout
 
 
-def test_the_first_build_reads_and_replaces_an_order_with_its_note(consortium: Consortium) -> None:
+def test_an_order_that_the_last_release_replaced_without_a_note_leaves_its_night_in_doubt(
+    consortium: Consortium, package: Package
+) -> None:
+    package.go_back_to(LAST_RELEASE)
     series = ReplacedLayout(consortium)
     alder, check = series.alder, ["check", series.book, "--session", series.night]
-
-    def restart_as(binary: str) -> None:
-        alder.kill()
-        alder.binary = binary
-        start([alder])
-        assert soon(lambda: alder.session(series.night), PATIENCE)
-
-    restart_as("tidewater")
     alder.ok(*series.tomorrow, "--revision", 2)
-    restart_as(FIRST_BUILD)
-    assert "net 300.00" in alder.ok(*check)
-    alder.ok(*series.tomorrow, "--revision", 3)
-    assert "net 300.00" in alder.ok(*check)
-    restart_as("tidewater")
+    switch_to(OWN, series.nodes)
+    alder.ok("watch", series.night, "--until", "open")
     assert "net 300.00" in alder.ok(*check) and is_in_doubt(series)
 
 

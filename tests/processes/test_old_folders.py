@@ -1,6 +1,6 @@
-"""Folders of the first five releases open whole, by the steps of `docs/reference/older-folders.md`.
+"""Folders of the first six releases open whole, by the steps of `docs/reference/older-folders.md`.
 
-The package's binary of release 6 converts them, and this build takes over from that.
+The package's binary of release 6 converts the earlier ones, and each later release takes over.
 `tests/golden/folders/record.py` tells each folder's story.
 """
 
@@ -17,23 +17,23 @@ import pytest
 from clock import Clock
 from consortium import PATIENCE, RECORDED, Consortium, Node, each, soon, start, switch
 from releases import (
+    CONVERTER,
+    EARLIER,
     OWN,
-    PACKAGED,
-    RELEASE_FIVE,
     SEVEN,
     Package,
-    built,
     copy_folder,
+    follow_to_this_release,
     is_outdated,
     release_of,
     stage,
     switch_to,
+    switch_to_this_release,
     wait,
 )
 
 pytestmark = pytest.mark.usefixtures("own_network")
 
-CONVERTER = 6
 FLAG_DAY_CASES = sorted(
     path.name.removesuffix(".tar.xz")
     for path in RECORDED.glob("*.tar.xz")
@@ -90,7 +90,7 @@ def without_filers_note(report: Any) -> Any:
     return json.loads(json.dumps(report).replace("banks' and filers' pos", "banks' pos"))
 
 
-def assert_reads_the_same(node: Node, discarded: Sequence[str] = ()) -> None:
+def assert_reads_the_same(node: Node) -> None:
     """The node gives all that it gave when it was recorded, and its results verify."""
     node.ok("status", "--wait")
     answers = node.folder.with_suffix(".json")
@@ -102,7 +102,8 @@ def assert_reads_the_same(node: Node, discarded: Sequence[str] = ()) -> None:
         if kind in ("results", "rosters"):
             new = new[: len(old)]
         assert covers(without_filers_note(new), old), (node.folder.name, path, old, new)
-    for name in set(names(node)) - set(discarded):
+    discarded = {"discarded"} if node.folder.name == "birch" else set()
+    for name in set(names(node)) - discarded:
         out = node.folder.with_suffix(".results") / name
         shutil.rmtree(out, ignore_errors=True)
         node.ok("result", name, "--out", out)
@@ -127,15 +128,13 @@ def run_the_converter(nodes: Sequence[Node]) -> None:
 
 def upgrade(nodes: Sequence[Node]) -> None:
     run_the_converter(nodes)
-    switch_to(OWN, nodes)
+    switch_to_this_release(nodes)
 
 
 def follow(node: Node) -> None:
     """The manual's steps for a bank that is behind its consortium."""
     node.start()
-    assert is_outdated(node)
-    stage([node], OWN)
-    wait([node], OWN)
+    follow_to_this_release(node)
     node.ok("status", "--wait")
 
 
@@ -153,7 +152,7 @@ def restore_data_alone(node: Node, backup: Node) -> None:
 def test_a_consortium_that_is_behind_keeps_all_that_it_had(
     consortium: Consortium, package: Package, case: str
 ) -> None:
-    package.place(f"lib/{CONVERTER}", built(PACKAGED))
+    package.add_earlier()
     began = time.time()
     run_the_converter(nodes := consortium.unpack(case))
     alder, *_, dogwood = nodes
@@ -162,7 +161,7 @@ def test_a_consortium_that_is_behind_keeps_all_that_it_had(
         answers, path = alder.folder.with_suffix(".json"), "/v1/sessions/open/submissions"
         converted = {path: json.dumps(get(alder, path))}
         answers.write_text(json.dumps(json.loads(answers.read_text()) | converted))
-    switch_to(OWN, nodes)
+    switch_to_this_release(nodes)
     run_a_night(consortium, nodes)
     each(assert_reads_the_same, nodes)
     assert names(dogwood) == names(alder)
@@ -197,13 +196,13 @@ def test_a_consortium_that_is_behind_keeps_all_that_it_had(
 def test_the_converter_gives_up_no_receipt_or_result_unless_told(
     consortium: Consortium, package: Package, case: str, cause: str
 ) -> None:
-    converter = package.place(f"lib/{CONVERTER}", built(PACKAGED))
+    package.add_earlier()
     alder = consortium.unpack(case)[0]
     alder.configure(may_interrupt="[]")
     owner = alder.folder / "data/archive/owner"
     before = owner.read_text()
     assert cause in alder.run("node").stderr
-    converter.unlink()
+    shutil.rmtree(package.root / f"lib/{CONVERTER}")
     assert "../6/tidewater" in alder.run("node").stderr
     assert owner.read_text() == before and not (alder.folder / "release").exists()
 
@@ -212,7 +211,7 @@ def test_the_converter_gives_up_no_receipt_or_result_unless_told(
 def test_a_backup_that_has_missed_every_switch_opens_whole(
     consortium: Consortium, package: Package, case: str
 ) -> None:
-    package.place(f"lib/{CONVERTER}", built(PACKAGED))
+    package.add_earlier()
     *others, dogwood = consortium.unpack(case)
     backup = Node(consortium.root / "backup", dogwood.binary)
     copy_folder(dogwood.folder, backup.folder)
@@ -231,7 +230,7 @@ def test_a_backup_that_has_missed_every_switch_opens_whole(
 def test_a_backup_of_the_fourth_release_revives_no_token_and_no_order(
     consortium: Consortium, package: Package
 ) -> None:
-    package.place(f"lib/{CONVERTER}", built(PACKAGED))
+    package.add_earlier()
     upgrade(nodes := consortium.unpack("fourth-settled"))
     alder = nodes[0]
     alder.ok("token", "revoke", "token")
@@ -244,12 +243,11 @@ def test_a_backup_of_the_fourth_release_revives_no_token_and_no_order(
 
 
 @pytest.mark.parametrize("case", ["fifth-settled", "fifth-midnight"])
-def test_release_five_and_its_backup_that_has_missed_both_switches_open_whole(
+def test_release_five_and_its_backup_that_has_missed_every_switch_open_whole(
     consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch, case: str
 ) -> None:
     clock = Clock(monkeypatch, consortium.root)
-    five = package.place("lib/5", built(RELEASE_FIVE))
-    package.place(f"lib/{CONVERTER}", built(PACKAGED))
+    package.add_earlier(5)
     nodes = consortium.unpack(case)
     *others, dogwood = nodes
     backup = Node(consortium.root / "backup", dogwood.binary)
@@ -263,12 +261,9 @@ def test_release_five_and_its_backup_that_has_missed_both_switches_open_whole(
             each(lambda node, name=name: node.ok("result", name, "--wait"), nodes)
     refused = dogwood.answer("upgrade", "stage", OWN)
     assert refused.returncode != 0 and "upgrade stage 6" in refused.stderr, refused
-    switch_to(CONVERTER, nodes)
-    switch_to(OWN, nodes, "--revision", 2)
+    switch_to_this_release(nodes)
     each(assert_reads_the_same, nodes)
 
-    # This package no longer has release 5.
-    shutil.rmtree(five.parent)
     dogwood.kill()
     copy_folder(backup.folder, dogwood.folder)
     for restore in [follow, lambda node: restore_data_alone(node, backup)]:
@@ -277,18 +272,16 @@ def test_release_five_and_its_backup_that_has_missed_both_switches_open_whole(
         assert_reads_the_same(dogwood)
 
 
-def test_a_bank_that_left_under_release_five_follows_both_switches(
+def test_a_bank_that_left_under_release_five_follows_every_switch(
     consortium: Consortium, package: Package
 ) -> None:
-    package.link.unlink()
-    package.link.symlink_to(package.place("lib/5", built(RELEASE_FIVE)))
-    package.place(f"lib/{CONVERTER}", built(PACKAGED))
+    package.go_back_to(EARLIER[5])
     *stayers, elm = nodes = consortium.found(SEVEN[:5])
     # So the leaver's last roster starts from a lasting state, in the format of release 5.
     consortium.rotate(stayers[0], nodes)
     consortium.night("monday", nodes)
     switch(consortium.propose(stayers[0], "--remove", "elm"), nodes, stayers)
-    for release, revision in [(CONVERTER, 3), (OWN, 4)]:
+    for revision, release in enumerate(range(CONVERTER, OWN + 1), 3):
         switch_to(release, stayers, "--revision", revision)
         assert is_outdated(elm)
         stage([elm], release)
@@ -297,3 +290,39 @@ def test_a_bank_that_left_under_release_five_follows_both_switches(
     assert soon(lambda: elm.run("result", "monday").returncode == 0, PATIENCE)
     elm.ok("result", "monday", "--out", consortium.root / "monday")
     elm.ok("verify", consortium.root / "monday")
+
+
+@pytest.mark.parametrize("case", ["sixth-unkept", "sixth-late", "sixth-midnight"])
+def test_release_six_and_its_backup_that_has_missed_every_switch_open_whole(
+    consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch, case: str
+) -> None:
+    clock = Clock(monkeypatch, consortium.root)
+    package.add_earlier()
+    alder, *_, dogwood = nodes = consortium.unpack(case)
+    backup = consortium.root / "backup"
+    copy_folder(dogwood.folder, backup)
+    cutoffs = list(json.loads((consortium.root / "nights.json").read_text()).items())
+    if case == "sixth-midnight":
+        clock.set(cutoffs[1][1] + 1, nodes)
+        for name in ["sealed", cutoffs[1][0]]:
+            each(lambda node, name=name: node.ok("result", name, "--wait"), nodes)
+    else:
+        clock.set(cutoffs[0][1] + 600, nodes)
+    refused = alder.answer("upgrade", "stage", OWN)
+    assert refused.returncode != 0 and "upgrade stage 7" in refused.stderr, refused
+    switch_to_this_release(nodes)
+    each(assert_reads_the_same, nodes)
+
+    def restore_the_folder() -> None:
+        copy_folder(backup, dogwood.folder)
+        follow(dogwood)
+
+    def restore_the_data() -> None:
+        copy_folder(backup / "data", dogwood.folder / "data")
+        start([dogwood])
+
+    for restore in [restore_the_folder, restore_the_data]:
+        dogwood.kill()
+        restore()
+        assert soon(lambda: names(dogwood) == names(alder), PATIENCE)
+        assert_reads_the_same(dogwood)

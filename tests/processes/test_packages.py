@@ -3,7 +3,6 @@
 import json
 import os
 import re
-import shutil
 import ssl
 import subprocess
 from http.client import HTTPSConnection
@@ -32,9 +31,9 @@ def stand_in(root: Path, release: int) -> Path:
 
 
 def test_no_package_drops_the_release_that_the_folder_runs(tmp_path: Path) -> None:
-    binaries = {release: stand_in(tmp_path, release) for release in (5, 6, 7, 8)}
-    debs = {it: pack(tmp_path / str(it), binaries[it], binaries[it - 1]) for it in (6, 7, 8)}
-    lacking = [binaries[7], binaries[5]]
+    binaries = [stand_in(tmp_path, release) for release in (8, 7, 6, 5)]
+    debs = {it: pack(tmp_path / str(it), *binaries[8 - it :]) for it in (6, 7, 8)}
+    lacking = [*binaries[:2], binaries[3]]
     assert subprocess.run([DEPLOY / "package", tmp_path / "no", *lacking]).returncode == 2
 
     def install(root: Path, release: int, **env: str) -> list[str]:
@@ -53,12 +52,10 @@ def test_no_package_drops_the_release_that_the_folder_runs(tmp_path: Path) -> No
     root = tmp_path / "in-order"
     assert install(root, 6) == ["5", "6"]
     (root / "var/lib/tidewater/release").write_text("6\n")
-    gap = shutil.copytree(root, tmp_path / "with-a-gap", symlinks=True)
-    assert install(root, 7) == install(root, 8) == ["6", "7"]
-    (root / "var/lib/tidewater/release").write_text("7\n")
-    assert install(root, 8) == install(root, 6) == ["7", "8"]
-    assert install(gap, 8) == ["5", "6"]
-    assert install(gap, 8, TIDEWATER_SKIP="1") == ["7", "8"]
+    assert install(root, 8) == ["5", "6", "7", "8"]
+    (root / "var/lib/tidewater/release").write_text("8\n")
+    assert install(root, 7) == ["5", "6", "7", "8"]
+    assert install(root, 7, TIDEWATER_SKIP="1") == ["5", "6", "7"]
 
 
 def test_the_image_starts_as_the_stateful_set_runs_it(
@@ -67,7 +64,8 @@ def test_the_image_starts_as_the_stateful_set_runs_it(
     root, context = consortium.root / "image", consortium.root / "context"
     consortium.root.chmod(0o755)
     root.mkdir()
-    pack(context, package.bank, built(PACKAGED))
+    older = [stand_in(consortium.root, release) for release in range(OWN - 2, 4, -1)]
+    pack(context, package.bank, built(PACKAGED), *older)
 
     # Follows the Dockerfile, with each of its paths under `root`.
     image: dict[str, str] = {}

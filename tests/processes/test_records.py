@@ -6,11 +6,11 @@ import time
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, order, soon
-from releases import OWN, Package, switch_to
+from releases import Package, switch_to_this_release
 from steps import await_leaving, change, everyone, running, warnings
 from test_recovery import key_of, positions, recover, wipe
 from test_restores import public_of
-from test_staging_readiness import found_on_the_last_release
+from test_staging_readiness import found_on_release_six
 
 
 def test_the_positions_in_a_leavers_last_report_outlast_a_lost_disk(consortium: Consortium) -> None:
@@ -186,15 +186,15 @@ def test_long_tables_outlast_a_change_of_roster_and_restores_in_turn(
     assert next_proposals(alder, ["nightly"]) == before
 
 
-def test_the_last_releases_long_orders_are_sealed_again_whole_until_a_quorum_has_their_tables(
+def test_long_orders_of_release_six_are_sealed_again_whole_until_a_quorum_has_their_tables(
     consortium: Consortium, package: Package
 ) -> None:
     """Members pause between one bank's tables, so none has the last when its disk goes."""
-    alder, *_ = nodes = found_on_the_last_release(consortium, package)
+    alder, *_ = nodes = found_on_release_six(consortium, package)
     prefixes, new = ["first", "second", "third"], consortium.add("spare")
     for prefix in prefixes:
         alder.ok(*order(prefix, time.time() + 16 * 3600), *long_job(consortium, prefix)[0])
-    switch_to(OWN, nodes)
+    switch_to_this_release(nodes)
     before = next_proposals(alder, prefixes)
     shutil.copy(public_of(new), public_of(alder))
     alder.ok("recover", "--reseal")

@@ -13,8 +13,6 @@ def series(consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyP
     with monkeypatch.context() as patch:
         patch.setenv("PATH", str(last.parent), prepend=":")
         series = Series(consortium, monkeypatch)
-    # That release knows no floor, and terms in force need none afterwards.
-    series.floor = []
     return series
 
 

@@ -28,7 +28,6 @@ from consortium import (
 from releases import (
     LAPSE,
     LAST_END,
-    LAST_RELEASE,
     LATER,
     NEXT,
     OWN,
@@ -37,7 +36,6 @@ from releases import (
     approve,
     is_outdated,
     logs,
-    number,
     refusals,
     release_of,
     stage,
@@ -430,8 +428,7 @@ def test_an_outdated_listener_fails_no_filer_and_still_gives_its_proofs(
 
 def test_builds_of_one_release_share_a_night_with_no_vote(consortium: Consortium) -> None:
     nodes = consortium.found()
-    builds = [it for it in ["tidewater-lab", LAST_RELEASE] if number(it) == number("tidewater")]
-    assert builds
+    builds = ["tidewater-lab"]
     for name, binaries in [("mixed", builds), ("back", ["tidewater"] * len(builds))]:
         for node, binary in zip(nodes, binaries, strict=False):
             node.kill()

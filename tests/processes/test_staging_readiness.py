@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, switch, utc
 from releases import (
+    EARLIER,
     NEXT,
     OWN,
     PACKAGED,
@@ -107,6 +108,11 @@ def found_on_the_last_release(
     consortium: Consortium, package: Package, build: str = PACKAGED
 ) -> list[Node]:
     package.go_back_to(build)
+    return consortium.found()
+
+
+def found_on_release_six(consortium: Consortium, package: Package) -> list[Node]:
+    package.go_back_to(EARLIER[6])
     return consortium.found()
 
 

@@ -8,12 +8,11 @@ import time
 import pytest
 from clock import Clock, before_noon
 from codes import UNSOUND
-from consortium import LAYOUT, PATIENCE, Consortium, Node, order, soon, start, utc
-from expected import expect, known_issue
+from consortium import PATIENCE, Consortium, Node, order, soon, start, utc
 from releases import NEXT, OWN, Package, approve, is_outdated, logs, stage, switch_to, wait
 from steps import HOUR, await_caught_up, everyone, paused, rows
 from test_damage import QUERY, long_night
-from test_small_disks import disk_for
+from test_small_disks import catalogue_of, disk_for
 from test_staging_readiness import found_on_the_last_release
 
 MIB = 1 << 20
@@ -77,8 +76,10 @@ def test_a_node_that_missed_the_switch_stages_although_its_order_is_faulty(
 ) -> None:
     """Only the new release's ledger can take the mended order."""
     *others, dogwood = found_on_the_last_release(consortium, package)
-    words = consortium.write("words.txt", f"{LAYOUT.read_text()}constant = ccy=Indian Rupee\n")
-    dogwood.ok(*order("night", time.time() + 20 * HOUR, layout=words), *consortium.clearing)
+    job = [*catalogue_of(consortium, 70_000), *consortium.currency]
+    dogwood.ok(*order("night", time.time() + 20 * HOUR), *job)
+    mib = dogwood.json("approve", "x", "--preview", *job)["cost"]["disk_bytes"] >> 20
+    dogwood.configure(disk_mib=str(mib // 2))
     assert dogwood.answer("upgrade", "stage", OWN).returncode == UNSOUND
     switch_to(OWN, others)
     assert is_outdated(dogwood)
@@ -136,57 +137,30 @@ def test_a_node_that_is_back_after_the_others_test_run_makes_none_alone(
     wait(nodes)
 
 
-def switch_beside_a_dead_bank(
-    consortium: Consortium,
-    nodes: list[Node],
-    release: int,
-    seconds: int,
-    clock: tuple[Clock, float],
-) -> bool:
-    """The dead bank lacks its shares of a series' kept night."""
-    live, cutoff = nodes[:3], clock[1]
-    everyone(nodes, *order("night", cutoff, 120), *consortium.clearing, "--keep", "7d")
-    nodes[3].kill()
-    everyone(live, "watch", night := utc("night-%F", cutoff), "--until", "open")
-    consortium.file(night, live)
-    clock[0].set(cutoff + 1, live)
-    everyone(live, "result", night, "--wait")
-    stage(live, release)
-    approve(live, "--need", 3, "--force", release=release, ago=time.time() - cutoff)
-    for node in live:
-        logs(node, "the test run is over")
-    return live[0].run("upgrade", "wait", release, "--timeout", seconds).returncode == 0
-
-
 @pytest.mark.long
 def test_a_quorum_switches_to_the_next_release_beside_a_bank_that_lacks_a_kept_night(
     consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    clock = before_noon(monkeypatch, consortium.root)
+    """The dead bank lacks its shares of a series' kept night."""
+    clock, cutoff = before_noon(monkeypatch, consortium.root)
     alder, birch, cedar, dogwood = nodes = consortium.found()
     package.install(NEXT)
-    assert switch_beside_a_dead_bank(consortium, nodes, NEXT, PATIENCE - 10, clock)
+    everyone(nodes, *order("night", cutoff, 120), *consortium.clearing, "--keep", "7d")
+    dogwood.kill()
+    everyone(live := nodes[:3], "watch", name := utc("night-%F", cutoff), "--until", "open")
+    consortium.file(name, live)
+    clock.set(cutoff + 1, live)
+    everyone(live, "result", name, "--wait")
+    switch_to(NEXT, live)
     dogwood.start()
     assert is_outdated(dogwood)
     stage([dogwood])
     wait(nodes)
     assert await_caught_up(dogwood)
     cedar.kill()
-    (night,) = alder.json("kept")
-    query = ["--program", consortium.write("query.tw", QUERY), "--read", night["name"]]
+    query = ["--program", consortium.write("query.tw", QUERY), "--read", name]
     consortium.open("query", [alder, birch, dogwood], query)
     assert rows(dogwood, "query", "total") == [{"total": "900.00"}]
-
-
-@known_issue("203: the switch from release 6 waits for every member's shares of each kept night")
-def test_a_quorum_switches_to_this_release_beside_a_bank_that_lacks_a_kept_night(
-    consortium: Consortium, package: Package, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    clock = before_noon(monkeypatch, consortium.root)
-    nodes = found_on_the_last_release(consortium, package)
-    has_switched = switch_beside_a_dead_bank(consortium, nodes, OWN, 10, clock)
-    assert has_switched or "Not every member holds" in nodes[0].ok("upgrade", "status")
-    expect(has_switched, "the dead bank holds up the switch")
 
 
 def test_a_certificate_that_would_stop_the_next_start_fails_the_staging(

@@ -1,4 +1,4 @@
-"""What a report has said, it says after a switch from the last release, or a lost disk."""
+"""What a report has said, it says after a switch from an earlier release, or a lost disk."""
 
 import csv
 import re
@@ -9,10 +9,10 @@ import pytest
 from clock import Clock
 from codes import REFUSED
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start, utc
-from releases import OWN, Package, fail_reads, switch_to
+from releases import OWN, Package, fail_reads, switch_to, switch_to_this_release
 from steps import DAY, warnings
 from test_recovery import positions
-from test_staging_readiness import found_on_the_last_release
+from test_staging_readiness import found_on_release_six, found_on_the_last_release
 
 
 def changes(node: Node, night: str) -> set[str]:
@@ -60,9 +60,9 @@ def test_a_breach_stays_unconfirmed_although_its_night_is_discarded(
 ) -> None:
     clock = Clock(monkeypatch, consortium.root)
     clock.move(time.time() - 10 * DAY)
-    alder, *_ = nodes = found_on_the_last_release(consortium, package)
+    alder, *_ = nodes = found_on_release_six(consortium, package)
     discard_an_unconfirmed_breachs_night(consortium, nodes, clock)
-    switch_to(OWN, nodes)
+    switch_to_this_release(nodes)
     assert alder.json("report", "night-2")["previous"] == "night-1"
     without_the_last_bank(consortium, "night-4", nodes)
     for night in ["night-4", "night-3", "night-2"]:
@@ -74,7 +74,7 @@ def test_the_oldest_report_keeps_its_night_before_at_the_switch(
 ) -> None:
     clock = Clock(monkeypatch, consortium.root)
     clock.move(time.time() - 10 * DAY)
-    alder, *_ = nodes = found_on_the_last_release(consortium, package)
+    alder, *_ = nodes = found_on_release_six(consortium, package)
 
     def open_with(night: str, limits: dict[str, int], amounts: dict[str, int]) -> Path:
         rows = "".join(f"{cell},{cell}s,{limit}\n" for cell, limit in limits.items())
@@ -97,7 +97,7 @@ def test_the_oldest_report_keeps_its_night_before_at_the_switch(
 
     rows = alder.json("report", "night-2", "--show", "all")["rows"]
     assert changes(alder, "night-2") == {*limits, "removed"}
-    switch_to(OWN, nodes)
+    switch_to_this_release(nodes)
     report = alder.json("report", "night-2", "--show", "all")
     assert report["previous"] == "night-1"
     assert sorted(map(str, report["rows"])) == sorted(map(str, rows))
@@ -128,10 +128,10 @@ def test_a_read_error_during_the_switch_loses_nothing(
     assert ("acme", "acme/fx", "321.00") in positions(alder, "monday")
 
 
-def test_the_last_releases_notes_come_through_whole(
+def test_the_notes_of_release_six_come_through_whole(
     consortium: Consortium, package: Package
 ) -> None:
-    alder, *others = nodes = found_on_the_last_release(consortium, package)
+    alder, *others = nodes = found_on_release_six(consortium, package)
     grosses = {"monday": "345.67", "tuesday": "76.54"}
     for night, gross in grosses.items():
         consortium.open(night, nodes)
@@ -146,7 +146,7 @@ def test_the_last_releases_notes_come_through_whole(
         assert late.returncode == REFUSED, late
     assert warnings(alder, "monday") == ["late-correction", "set-aside"]
     consortium.finish("tuesday", nodes)
-    switch_to(OWN, nodes)
+    switch_to_this_release(nodes)
 
     def check() -> None:
         assert warnings(alder, "monday") == ["late-correction", "set-aside"]

@@ -8,7 +8,7 @@ import textwrap
 from pathlib import Path
 
 from consortium import Consortium, start
-from releases import LAST_OUTSIDER, built
+from releases import PACKAGED_OUTSIDER, built
 
 BUILD = Path(__file__).parent.parent.parent / "deploy" / "wheel"
 
@@ -30,7 +30,7 @@ def install(root: Path) -> Path:
     """Gives the folder of the programs. Only pandas and pytest come from the tests' own Python."""
     offline = {**os.environ, "PIP_NO_BUILD_ISOLATION": "0", "PIP_NO_INDEX": "1"}
     offline.pop("PYTHONPATH", None)
-    binaries = map(built, ["tidewater-outsider", LAST_OUTSIDER])
+    binaries = map(built, ["tidewater-outsider", PACKAGED_OUTSIDER])
     wheel = subprocess.check_output([BUILD, root, *binaries], env=offline)
     assert b"-py3-none-manylinux_2_" in wheel
     venv = root / "venv"

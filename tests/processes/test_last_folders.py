@@ -1,4 +1,4 @@
-"""The folders that this release's first binary recorded open whole with this build.
+"""The folders that the last release's first binary recorded open whole after the switch.
 
 `tests/golden/folders/record.py` tells each one's story.
 """
@@ -11,7 +11,8 @@ import pytest
 from clock import Clock
 from codes import REFUSED, UNAVAILABLE
 from consortium import PATIENCE, Consortium, Node, each, soon, start
-from releases import OWN, PACKAGED, Package, release_of
+from releases import OWN, PACKAGED, Package, release_of, switch_to, wait
+from test_control import ask
 from test_kept import table
 from test_last_release import NETS, Recorded
 from test_old_folders import assert_reads_the_same
@@ -24,12 +25,13 @@ def clock(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Clock:
     return Clock(monkeypatch, tmp_path)
 
 
-def reopen(nodes: Sequence[Node]) -> None:
-    """Starts the nodes, which give all that they gave when they were recorded."""
+def reopen(package: Package, nodes: Sequence[Node]) -> None:
+    """Starts the nodes and switches. They give all that they gave when they were recorded."""
+    package.add_earlier(OWN - 1)
     each(lambda node: node.configure(compute_threads="2"), nodes)
     start(nodes)
-    discarded = {"birch": ["discarded"]}
-    each(lambda node: assert_reads_the_same(node, discarded.get(node.folder.name, [])), nodes)
+    switch_to(OWN, nodes)
+    each(assert_reads_the_same, nodes)
     each(lambda node: node.ok("audit", "verify"), nodes)
     assert {release_of(node) for node in nodes} == {OWN}
 
@@ -48,31 +50,6 @@ def recover(node: Node) -> None:
     node.ok("recover", "--key", node.folder / "keys/recovery.secret")
 
 
-def test_a_series_and_its_outsiders_go_on(
-    consortium: Consortium, package: Package, clock: Clock
-) -> None:
-    old = Recorded(consortium, package, clock, "seventh-settled", PACKAGED)
-    alder, birch, cedar, _ = nodes = old.nodes
-    first, second, third = old.nights
-    reopen(nodes)
-    old.outsiders_have(first, NETS)
-    assert old.ask(first, nodes) == NETS
-    alder.ok("--token-file", old.root / "ledger.token", "results")
-    assert alder.answer("--token-file", old.root / "revoked.token", "results").returncode == REFUSED
-    assert "negate = Side=Short" in alder.json("schedule", "show", "export")["layout"]
-    before = old.seen_by(cedar)
-    recover(cedar)
-    assert old.seen_by(cedar) == before
-
-    consortium.file(second, nodes)
-    old.file(old.trust, second)
-    old.file(old.fund, second)
-    each(lambda node: node.ok("schedule", "review", "nightly", "--revision", 2, "--yes"), nodes)
-    old.close(second, nodes, ["acme/fx,2477.50", "acme/rates,7.25", "zen/fx,-11.50"])
-    birch.ok("watch", third, "--until", "open")
-    birch.ok("submit", third, consortium.write("new.csv", "cell,amount\nzen/rates,50.00\n"))
-
-
 def test_nights_that_were_open_or_sealed_end_with_every_receipt_counted(
     consortium: Consortium, package: Package, clock: Clock
 ) -> None:
@@ -80,6 +57,7 @@ def test_nights_that_were_open_or_sealed_end_with_every_receipt_counted(
     nodes, second = old.nodes, old.nights[1]
     old.close(second, nodes, NETS)
     each(lambda node: node.ok("result", "sealed", "--wait"), nodes)
+    switch_to(OWN, nodes)
     power = pow(1 + 2 + 3 + 4, 2**600, 2**61 - 1)
     for node in nodes:
         assert table(node, "sealed", "power") == [str(power)]
@@ -89,11 +67,11 @@ def test_nights_that_were_open_or_sealed_end_with_every_receipt_counted(
 
 
 def test_a_register_and_long_orders_come_back_from_chunks_and_deposits(
-    consortium: Consortium, clock: Clock
+    consortium: Consortium, package: Package, clock: Clock
 ) -> None:
     alder, *others = nodes = unpack_at_its_time(consortium, clock, "seventh-register")
-    assert b"~chunk/" in (alder.folder / f"data/archive/release-{OWN}/index").read_bytes()
-    reopen(nodes)
+    assert b"~chunk/" in (alder.folder / f"data/archive/release-{OWN - 1}/index").read_bytes()
+    reopen(package, nodes)
 
     def owned() -> list[object]:
         orders = [alder.json("schedule", "show", prefix) for prefix in ["long", "lone"]]
@@ -108,10 +86,18 @@ def test_a_register_and_long_orders_come_back_from_chunks_and_deposits(
     assert owned() == before
 
 
-def test_a_policy_its_persons_and_a_secret_axis_hold(consortium: Consortium, clock: Clock) -> None:
-    alder, *_ = nodes = unpack_at_its_time(consortium, clock, "seventh-control")
+def test_a_policy_its_persons_and_a_secret_axis_hold(
+    consortium: Consortium, package: Package, clock: Clock
+) -> None:
+    alder, *others = unpack_at_its_time(consortium, clock, "seventh-control")
     root = consortium.root
-    reopen(nodes)
+    anna, ben = (["--token-file", root / f"{person}.token"] for person in ["anna", "ben"])
+    package.add_earlier(OWN - 1)
+    start([alder, *others])
+    alder.ok(*anna, "confirm", ask(alder, "upgrade", "stage", OWN), "--yes")
+    switch_to(OWN, others)
+    wait([alder], OWN)
+    each(assert_reads_the_same, [alder, *others])
     assert alder.ok(
         "result", "flags", "--book", root / "alder.csv", "--table", "mules"
     ).split() == [
@@ -120,9 +106,9 @@ def test_a_policy_its_persons_and_a_secret_axis_hold(consortium: Consortium, clo
         "alder,DE89370400440532013000,0",
     ]
 
-    anna, ben = (["--token-file", root / f"{person}.token"] for person in ["anna", "ben"])
     confirm = ["confirm", (root / "waiting.txt").read_text(), "--yes"]
-    assert alder.session("confirmed") and not alder.session("waiting")
+    alder.ok("watch", "confirmed", "--until", "open")
+    assert not alder.session("waiting")
     assert alder.answer(*anna, *confirm).returncode == REFUSED
     alder.ok(*ben, *confirm)
     assert soon(lambda: alder.session("waiting"), PATIENCE)
@@ -138,7 +124,7 @@ def test_a_policy_its_persons_and_a_secret_axis_hold(consortium: Consortium, clo
 
 @pytest.mark.long
 def test_filers_of_encrypted_books_keep_their_receipts_and_get_their_proofs(
-    consortium: Consortium,
+    consortium: Consortium, package: Package
 ) -> None:
     nodes, root = consortium.unpack("seventh-encrypted"), consortium.root
     nodes += [consortium.adopt(f"bank-{number}") for number in range(5, 17)]
@@ -146,7 +132,7 @@ def test_filers_of_encrypted_books_keep_their_receipts_and_get_their_proofs(
     book, via = root / "book.csv", [f"--via=http://127.0.0.1:{port}" for port in (19426, 19427)]
     for filer in (fund, trust):
         filer.ok("filer", "verify", "night-1", "--book", book)
-    reopen(nodes)
+    reopen(package, nodes)
     assert table(nodes[-1], "night-1", "cells")[0] == f"acme/fx,1,{18 * 77}.00,{18 * 77**2}.0000"
     assert not (proof := trust.folder / "nights/night-1/proof.json").exists()
     assert "counted in night-1" in trust.ok("filer", "submit", book, "--session", "night-1", *via)
