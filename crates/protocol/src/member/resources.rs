@@ -147,7 +147,8 @@ mod tests {
 
     #[test]
     fn the_estimate_has_the_evaluations_pace() {
-        let flights = [true, false].map(|cold| Limits::default().pace(cold).flight_bytes as u64);
+        let Limits { step_bytes, steps_abreast, .. } = Limits::default();
+        let flights = [1, steps_abreast].map(|abreast| (abreast * step_bytes) as u64);
         assert_eq!(flights, [Footprint::STEP, Footprint::FLIGHT]);
     }
 }

@@ -131,8 +131,8 @@ impl Privacy {
             let banks = self.masks.committee.n;
             let proposal = self.proposals.iter().find(|night| night.name == session.terms.name);
             let plan = proposal.and_then(|proposal| limits.compile(proposal, banks).ok());
-            let pace = limits.pace(session.terms.cold);
-            self.masks.plans.extend(plan.map(|plan| (session.id, (plan, pace))));
+            let paced = plan.map(|plan| (limits.pace(&plan), plan));
+            self.masks.plans.extend(paced.map(|(pace, plan)| (session.id, (plan, pace))));
         }
     }
 

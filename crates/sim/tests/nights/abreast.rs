@@ -18,7 +18,8 @@ fn outline(world: &mut World, cold: bool) -> Vec<Sketch> {
     let limits = world.limits(0).clone();
     let mut scenario = Scenario::calm(4, 1, &[WIDE]);
     scenario.nights[0].cold = cold;
-    limits.compile(&scenario.proposal(0), 4).unwrap().outline(limits.pace(cold)).collect()
+    let plan = limits.compile(&scenario.proposal(0), 4).unwrap();
+    plan.outline(limits.pace(&plan)).collect()
 }
 
 /// Runs until the checkpoint of this index is stable, and returns how many steps it cut in flight.
