@@ -210,6 +210,9 @@ fn describe_status(status: &Status) -> String {
     format!("{}\n{}", aligned(&facts), aligned(&peers.map(describe_peer).collect::<Vec<_>>()))
 }
 
+/// Distance and thin links explain so many.
+const USUAL_ROUNDS_BEHIND: u64 = 16;
+
 fn describe_peer(peer: &Peer) -> Vec<String> {
     let link = match (peer.up, &peer.last_error) {
         (true, _) => {
@@ -218,7 +221,11 @@ fn describe_peer(peer: &Peer) -> Vec<String> {
             let rtt_ms = peer.rtt_ms.unwrap_or(0.);
             let path = peer.path.as_ref().filter(|path| *path != "udp");
             let path = path.map(|path| format!(" by {path}")).unwrap_or_default();
-            format!("up{path}{narrow}, round trip {rtt_ms:.0} ms, lag {} ms", peer.lag_ms)
+            let lag = match peer.rounds_behind {
+                ..=USUAL_ROUNDS_BEHIND => format!("lag {} ms", peer.lag_ms),
+                rounds => format!("{rounds} rounds behind"),
+            };
+            format!("up{path}{narrow}, round trip {rtt_ms:.0} ms, {lag}")
         }
         (false, Some(error)) => format!("down: {error}"),
         (false, None) => "down".into(),
@@ -372,16 +379,24 @@ mod tests {
     use super::*;
     use serde_json::json;
 
+    fn describe_link(up: bool, rounds_behind: u64, votes: serde_json::Value) -> String {
+        let peer = json!({
+            "name": "b", "address": "b:1", "up": up, "packets_sent": 0, "packets_lost": 0,
+            "unreached": [], "backlog_bytes": 0, "lag_ms": 0, "rounds_behind": rounds_behind,
+            "refused_votes": votes,
+        });
+        describe_peer(&serde_json::from_value(peer).unwrap()).pop().unwrap()
+    }
+
+    #[test]
+    fn a_peer_whose_log_is_far_behind_is_not_shown_as_level() {
+        assert_eq!(describe_link(true, 2, json!({})), "up, round trip 0 ms, lag 0 ms");
+        assert_eq!(describe_link(true, 500, json!({})), "up, round trip 0 ms, 500 rounds behind");
+    }
+
     #[test]
     fn only_ignored_votes_that_lateness_cannot_explain_are_shown() {
-        let link = |votes| {
-            let peer = json!({
-                "name": "b", "address": "b:1", "up": false, "packets_sent": 0, "packets_lost": 0,
-                "unreached": [], "backlog_bytes": 0, "lag_ms": 0, "rounds_behind": 0,
-                "refused_votes": votes,
-            });
-            describe_peer(&serde_json::from_value(peer).unwrap()).pop().unwrap()
-        };
+        let link = |votes| describe_link(false, 0, votes);
         assert_eq!(link(json!({})), "down");
         assert_eq!(link(json!({"repeated": 5})), "down");
         let mixed = json!({"malformed": 2, "repeated": 5});

@@ -43,6 +43,8 @@ pub struct Config {
     /// The blocks kept for each peer while their history is missing. A party that has stalled reads
     /// its peers one after another, and must pull whatever does not fit.
     pub orphans: usize,
+    /// The memory for the blocks that wait to be checked, of all peers together.
+    pub unread_bytes: usize,
     /// The forks that one peer may pass on at once, for each of t authors, and again every 16 s.
     pub forks_per_author: usize,
     /// The forks that t peers together may add to the DAG at that rate. A peer that has added its part
@@ -70,6 +72,7 @@ impl Default for Config {
             answer_bytes: MAX_MESSAGE / 2,
             listed_blocks: 4096,
             orphans: 48,
+            unread_bytes: 64 << 20,
             forks_per_author: 16,
             held_forks: 48 << 10,
             littered_forks: 4096,
@@ -96,6 +99,7 @@ impl Config {
             answer_bytes: 8 << 10,
             listed_blocks: 24,
             orphans: 3,
+            unread_bytes: 64 << 10,
             forks_per_author: 12,
             held_forks: 256,
             littered_forks: 32,
@@ -195,8 +199,8 @@ pub struct Status {
     pub waiting_for: PartySet,
     /// The round of this party's newest block.
     pub round: u64,
-    /// How many rounds the application has yet to be given, of those that an honest peer has reached.
-    /// A handful are always being decided.
+    /// How many rounds this party has yet to take in or to give the application, of those that an honest
+    /// peer has reached. A handful are always being decided.
     pub lag: u64,
     /// The newest round seen from each party.
     pub rounds: Vec<u64>,

@@ -161,3 +161,12 @@ pub struct Hinted {
     /// because [`Body::parents`] checks them.
     pub hints: BTreeMap<Party, Digest>,
 }
+
+impl Hinted {
+    /// About what it takes of the memory.
+    pub(crate) fn bytes_in_memory(&self) -> usize {
+        let body = &self.block.body;
+        let hints = self.hints.len() * size_of::<(Party, Digest)>();
+        size_of::<Self>() + body.rough_len() + body.lags.len() + size_of_val(&*body.votes) + hints
+    }
+}

@@ -359,6 +359,14 @@ impl Dag {
         (lags.into(), parents_digest(&digests))
     }
 
+    /// Notes a block just below the horizon, unless its slot has a stump. It need not be signed, since
+    /// a stump is only a guess, which the digest of a child's parents checks.
+    pub fn add_stump(&mut self, body: &Body) {
+        if (self.horizon.saturating_sub(MAX_LAG)..self.horizon).contains(&body.round) {
+            self.stumps.entry((body.round, body.author)).or_insert_with(|| body.digest());
+        }
+    }
+
     /// Drops the rounds below a higher horizon.
     pub fn prune(&mut self, horizon: u64) {
         let oldest_stump = horizon.saturating_sub(MAX_LAG);

@@ -19,8 +19,10 @@
 //!   on what would be dear to pass on (`baggage`).
 //! - An idle log makes no rounds, and snapshots let parties forget (`snapshot`). A laggard has the
 //!   next one put off, and fetches many rounds at once (`sprint`).
+//! - A party that cannot check blocks as fast as they come goes from snapshot to snapshot, and sends
+//!   its votes as parcels (`replica::lagging`). Nobody waits for it.
 //!
-//! A [`Log`] does no I/O. Its driver passes a batch of inputs to [`Log::handle`], calls
+//! A [`Log`] does no I/O. Its driver passes all the inputs that wait to [`Log::handle`], calls
 //! [`Log::turn`], commits the disk, and only then releases the [`Effects`].
 //!
 //! # Limits, and what happens past each
@@ -41,6 +43,8 @@
 //!   of burst. Its messages are dropped for a time, then both sides repeat what matters.
 //! - Forks passed on by one peer: 16t at once, and t a second. A sixteenth of that while 49,152/t
 //!   of them are held. Fetched later. After 4,096, even an idle party makes rounds to prune them.
+//! - New blocks checked in one turn: 2n, or the rest of one answer. The others wait for the next turn.
+//! - Blocks that wait for a turn: 64/n MiB for each peer. The oldest is dropped, and fetched later.
 //! - Blocks without their history: 48 for each peer. The oldest is dropped, and fetched later.
 //!
 //! # Driving and testing it
@@ -81,6 +85,7 @@ mod sprint;
 mod store;
 #[cfg(test)]
 mod tests;
+mod unread;
 mod votes;
 #[cfg(feature = "hooks")]
 pub mod wire;

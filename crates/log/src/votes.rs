@@ -8,7 +8,7 @@ use crate::parcel::{Label, MAX_WEIGHT, Parcel, weight};
 use crate::wire::{Message, Outbox, others};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
-use tidewater_base::{Digest, Identity, PartySet};
+use tidewater_base::{Digest, Identity, Party, PartySet};
 
 /// Once the order is this many rounds further past a block of ours than usual, its votes go in a parcel.
 pub const OVERDUE: u64 = 6;
@@ -23,8 +23,17 @@ pub struct OwnVotes {
     /// How many rounds the order had passed our last block by, when it took it.
     usual_age: u64,
     overdue: VecDeque<Bytes>,
-    /// Each with the last round that was ordered when it was sent.
-    in_parcels: BTreeMap<Label, (Parcel, u64)>,
+    in_parcels: BTreeMap<Label, SentParcel>,
+    /// The round that the others had reached when votes last went ahead of this party's blocks.
+    sent_ahead: u64,
+}
+
+struct SentParcel {
+    parcel: Parcel,
+    /// The last round that was ordered when it was sent.
+    sent: u64,
+    /// The peers that say that they have ordered it.
+    witnesses: PartySet,
 }
 
 impl OwnVotes {
@@ -38,6 +47,7 @@ impl OwnVotes {
             usual_age: 0,
             overdue: VecDeque::new(),
             in_parcels: BTreeMap::new(),
+            sent_ahead: 0,
         }
     }
 
@@ -87,6 +97,25 @@ impl OwnVotes {
         self.in_parcels.remove(label);
     }
 
+    /// Takes a peer's word that a parcel is ordered. One of t+1 is honest.
+    pub fn witnessed(&mut self, from: Party, label: &Label) {
+        let Some(SentParcel { witnesses, .. }) = self.in_parcels.get_mut(label) else { return };
+        witnesses.insert(from);
+        if witnesses.len() > self.identity.committee().t() {
+            self.parcel_ordered(label);
+        }
+    }
+
+    /// Makes the new votes overdue, since this party has no block for them that the order would take. It does
+    /// so once in each round that the others reach, their `front`, as they pledge no more of its parcels than that.
+    pub fn send_ahead(&mut self, front: u64) {
+        if !self.fresh.is_empty() && (self.in_parcels.is_empty() || self.sent_ahead < front) {
+            self.sent_ahead = front;
+            self.fresh_weight = 0;
+            self.overdue.append(&mut self.fresh);
+        }
+    }
+
     /// Sends again what the order has passed by.
     pub fn chase(&mut self, cursor: &Cursor, depot: &mut Depot, out: &mut Outbox) {
         // A far party's blocks are always late, and a parcel would be no sooner.
@@ -99,9 +128,9 @@ impl OwnVotes {
         self.overdue.extend(late.flat_map(|(_, votes)| votes));
         // A later parcel, or one of an earlier incarnation, has taken their numbers.
         let void = self.in_parcels.extract_if(.., |label, _| !cursor.is_fresh(label));
-        self.overdue.extend(void.flat_map(|(_, (parcel, _))| parcel.votes));
+        self.overdue.extend(void.flat_map(|(_, void)| void.parcel.votes));
         // A peer whose order lagged may have had no room for it.
-        for (parcel, sent) in self.in_parcels.values_mut() {
+        for SentParcel { parcel, sent, .. } in self.in_parcels.values_mut() {
             if *sent + WINDOW <= cursor.round {
                 *sent = cursor.round;
                 out.multicast(others(&self.identity), &Message::Parcel(parcel.clone()));
@@ -153,12 +182,13 @@ impl OwnVotes {
         let label = parcel.label();
         out.multicast(others(&self.identity), &Message::Parcel(parcel.clone()));
         depot.receive(label, parcel.clone(), self.config.parcels_in_flight);
-        self.in_parcels.insert(label, (parcel, cursor.round));
+        let sent = SentParcel { parcel, sent: cursor.round, witnesses: PartySet::default() };
+        self.in_parcels.insert(label, sent);
         label
     }
 
     pub fn greet(&self, to: PartySet, out: &mut Outbox) {
-        for (parcel, _) in self.in_parcels.values() {
+        for SentParcel { parcel, .. } in self.in_parcels.values() {
             out.multicast(to, &Message::Parcel(parcel.clone()));
         }
     }

@@ -64,6 +64,8 @@ pub enum Message {
     WantChunks(Vec<Digest>),
     /// A chunk of a snapshot.
     Chunk(Bytes),
+    /// The sender has ordered this parcel of the recipient's, who is too far behind to see that soon.
+    Ordered(Label),
 }
 
 impl Message {

@@ -6,6 +6,7 @@ import { correctionState, nights, tonightCard } from "./tonight.js";
 
 const NAMED = 5;
 const SLOW_MS = 5000;
+const SLOW_ROUNDS = 16;
 const PHASES = ["approving", "open", "evaluating", "certifying"];
 const READINESS = {
   "outdated": ["Outdated", "bad", "the others have switched to a release that this node must stage"],
@@ -205,7 +206,8 @@ function peerState(peer, { bank, liars }) {
   if (liars.some((liar) => liar.bank === peer.name)) return make("td.bad", peer.up ? "liar" : "liar, down");
   if (!peer.up) return make("td.warn", "down", peer.last_error && make("p.faint", peer.last_error));
   if (peer.blocked_mtu) return make("td.bad", "up", make("p.faint", `drops packets of ${peer.blocked_mtu} bytes`));
-  return peer.lag_ms >= SLOW_MS ? make("td.warn", "slow") : make("td.good", "up");
+  const isSlow = peer.lag_ms >= SLOW_MS || peer.rounds_behind > SLOW_ROUNDS;
+  return isSlow ? make("td.warn", "slow") : make("td.good", "up");
 }
 
 // Honest votes are ignored too when they come late, so only the other reasons are named.

@@ -20,18 +20,17 @@ use crate::rule::{Question, REACH, Rule};
 use crate::snapshot::{Snapshot, Snapshots};
 use crate::sprint::Sprint;
 use crate::store::{STUMPS, Segments};
+use crate::unread::UnreadBlocks;
 use crate::votes::OwnVotes;
-use crate::wire::{Hinted, Message, Outbox, others};
+use crate::wire::{Hinted, Message, Outbox};
 use crate::{Config, Event, Rations, Status};
 use bytes::Bytes;
 use joining::{Joining, Newcomer};
-use lagging::Pleas;
+use lagging::{Effort, Pleas};
 use propose::BlockPace;
+use std::time::Duration;
 use tidewater_base::{Digest, Disk, Identity, Party, PartySet};
 use unordered::Unordered;
-
-/// A party that lags by more would be left behind by a snapshot, which keeps only this many rounds.
-const FAR_BEHIND: u64 = WINDOW;
 
 pub struct Replica {
     identity: Identity,
@@ -47,6 +46,8 @@ pub struct Replica {
     depot: Depot,
     fetcher: Fetcher,
     sprint: Sprint,
+    unread: UnreadBlocks,
+    effort: Effort,
     pleas: Pleas,
     forks: Forks,
     baggage: Baggage,
@@ -89,6 +90,8 @@ impl Replica {
             depot: Depot::new(log, committee, config.clone()),
             fetcher: Fetcher::new(committee.n, config.clone(), entropy),
             sprint: Sprint::new(committee, config.clone(), entropy),
+            unread: UnreadBlocks::new(committee.n, config.unread_bytes),
+            effort: Effort::new(committee),
             pleas: Pleas::default(),
             forks: Forks::new(committee, &config),
             baggage: Baggage::default(),
@@ -168,9 +171,11 @@ impl Replica {
     }
 
     pub fn turn(&mut self, alarm: &mut Alarm, disk: &mut dyn Disk, out: &mut Outbox) -> Vec<Event> {
+        self.effort.begin_turn(alarm.now);
         loop {
-            self.adopt_early_blocks(alarm.now);
-            self.order(disk);
+            self.adopt_waiting_blocks(alarm.now);
+            self.order(disk, out);
+            self.send_votes_ahead();
             self.own.chase(&self.cursor, &mut self.depot, out);
             let has_moved = self.move_on(alarm, disk, out);
             if !has_moved {
@@ -182,14 +187,21 @@ impl Replica {
         }
         self.report_rations();
         self.delivery.ask(alarm, &self.identity, &self.config, out);
-        self.fetcher.pull(alarm, &self.dag, self.forks.authors(), out);
-        if self.snapshots.is_fetching() || self.lag() > FAR_BEHIND {
-            self.pleas.plead(alarm.now, others(&self.identity), out);
+        self.plead_if_needed(alarm.now, out);
+        if self.effort.is_spent() {
+            // What seems to be missing may be among the blocks that are left.
+            alarm.wake_at(alarm.now + Duration::from_nanos(1));
+        } else {
+            self.ask_for_blocks(alarm, out);
         }
+        std::mem::take(&mut self.events)
+    }
+
+    fn ask_for_blocks(&mut self, alarm: &mut Alarm, out: &mut Outbox) {
+        self.fetcher.pull(alarm, &self.dag, self.forks.authors(), out);
         if !self.snapshots.is_fetching() {
             self.sprint.ask(alarm, &self.dag, self.forks.authors(), out);
         }
-        std::mem::take(&mut self.events)
     }
 
     /// Moves onto a snapshot, or else finishes joining, or else makes a block. Says whether it did
@@ -206,13 +218,8 @@ impl Replica {
         self.propose(alarm, disk, out)
     }
 
-    /// How many rounds the application has yet to be given, of those that an honest peer has reached.
-    fn lag(&self) -> u64 {
-        self.sprint.front().saturating_sub(self.delivery.round(self.cursor.round))
-    }
-
     /// Orders every round that is decided, and delivers every commit that is whole.
-    fn order(&mut self, disk: &mut dyn Disk) {
+    fn order(&mut self, disk: &mut dyn Disk, out: &mut Outbox) {
         loop {
             while let Some(commit) = self.delivery.pop(disk, &mut self.depot) {
                 // The application may act on a commit, so a restart must find it again.
@@ -249,7 +256,10 @@ impl Replica {
                 self.delivery.expect(&mut self.depot, Expected { label, pledgers, until });
             }
             if let Some(commit) = step.commit {
-                commit.parcels.iter().for_each(|(label, _)| self.own.parcel_ordered(label));
+                for (label, _) in &commit.parcels {
+                    self.own.parcel_ordered(label);
+                    self.tell_laggard(label, out);
+                }
                 if commit.snapshot {
                     self.snapshots.request(&self.cursor);
                 }
@@ -329,6 +339,9 @@ impl Replica {
         self.after_ordering(disk);
         let horizon = horizon_after(snapshot.round());
         self.dag.prune(horizon);
+        for skipped in self.unread.take_below(horizon) {
+            self.dag.add_stump(&skipped.block.body);
+        }
         self.baggage.prune(&self.dag);
         self.forks.prune(horizon);
         self.segments.prune(disk, horizon);

@@ -5,6 +5,7 @@
 //!   round and at most 60 ms.
 //! - A party that is not among the quick spends at most a 25th of its uplink on blocks, but makes
 //!   one at least every 1.5 s.
+//! - A party that is far behind, and has blocks left to check, makes none of its own.
 //! - A party that has been told of a vote to come waits for it.
 
 use super::{Newcomer, Replica};
@@ -103,6 +104,10 @@ impl Replica {
         out: &mut Outbox,
     ) -> bool {
         self.announce(disk, out);
+        if self.is_hurrying() {
+            self.pace.possible = None;
+            return false;
+        }
         let is_littered = self.forks.take_litter(&self.config);
         if is_littered {
             // One snapshot prunes all but the last window, which the next pile's snapshot will.

@@ -35,6 +35,7 @@ impl Replica {
         out: &mut Outbox,
     ) -> usize {
         let me = self.identity.me;
+        self.effort.note_time(now);
         match message {
             Message::Hello(nonce) => {
                 let newest = [me, from].map(|author| self.newest_of(author));
@@ -47,7 +48,11 @@ impl Replica {
             }
             Message::Block(hinted) if hinted.block.body.author == from => {
                 self.sprint.note_round(from, hinted.block.body.round);
-                self.show(now, from, *hinted);
+                if self.unread.is_empty() && !self.effort.is_spent() {
+                    self.show(now, from, *hinted);
+                } else if self.is_well_formed(from, &hinted) {
+                    self.unread.push(*hinted);
+                }
             }
             Message::Fork(rivals) => {
                 self.add_history(now, from, Vec::from(*rivals));
@@ -83,6 +88,7 @@ impl Replica {
             Message::Parcels(parcels) if parcels.len() <= MAX_WANTED => {
                 self.delivery.received(now, &mut self.depot, from, parcels);
             }
+            Message::Ordered(label) => self.own.witnessed(from, &label),
             Message::Vouch(vouch) => self.snapshots.note_vouch(from, vouch),
             Message::Offer(vouched) => return self.snapshots.offered(now, from, vouched, out),
             Message::WantChunks(digests) => self.snapshots.serve(disk, from, &digests, out),
@@ -175,10 +181,10 @@ impl Replica {
         false
     }
 
-    /// Adds the blocks that came before their history, as far as that is here now.
-    pub(super) fn adopt_early_blocks(&mut self, now: Duration) {
+    /// Adds the blocks that came before their history or their turn, as far as this turn's effort goes.
+    pub(super) fn adopt_waiting_blocks(&mut self, now: Duration) {
         let mut progress = true;
-        while progress {
+        while progress && !self.effort.is_spent() {
             progress = false;
             for (from, orphan) in self.fetcher.take_ready(&self.dag) {
                 progress |= self.add_or_keep(now, from, orphan);
@@ -188,7 +194,21 @@ impl Replica {
                 self.add_batch(now, batch);
                 progress = true;
             }
+            if !progress {
+                progress = self.read_unread(now);
+            }
         }
+    }
+
+    /// Reads up to a round's worth of the unread blocks, and says whether there were any. More at once
+    /// could pile up behind one orphan whose parent has come meanwhile.
+    fn read_unread(&mut self, now: Duration) -> bool {
+        let has_any = !self.unread.is_empty();
+        for _ in 0..self.dag.committee().n {
+            let Some(hinted) = self.unread.pop() else { break };
+            self.show(now, hinted.block.body.author, hinted);
+        }
+        has_any
     }
 
     fn add_batch(&mut self, now: Duration, mut batch: StretchBlocks) {
@@ -266,6 +286,8 @@ impl Replica {
             self.fetcher.note_fork(body.round, body.author);
             self.forks.charge(now, from, body.round);
             self.forks.record(now, body.author);
+        } else if place.round + 1 >= self.dag.top() {
+            self.effort.note_block();
         }
         Ok(())
     }

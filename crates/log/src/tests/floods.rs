@@ -220,7 +220,7 @@ fn mutated_messages_of_every_kind_harm_nobody() {
     cluster.heal();
     cluster.crash(0);
     let samples: Vec<_> = samples.take().into_values().collect();
-    assert_eq!(samples.len(), 17, "a kind of message never occurred");
+    assert_eq!(samples.len(), 18, "a kind of message never occurred");
     for step in 0..20_000 {
         let rng = &mut cluster.rng;
         let mut bytes = samples.choose(rng).unwrap().choose(rng).unwrap().to_vec();

@@ -1,6 +1,6 @@
 //! The log's thread.
 
-use super::pace::{batch, time_until};
+use super::pace::time_until;
 use crate::{
     hooks::LogFilter,
     service::{EngineWork, LogWork as Work, Service},
@@ -45,7 +45,10 @@ pub(super) fn drive(
     let mut wake = Some(Duration::ZERO);
     loop {
         std::thread::sleep(log.slack().min(time_until(start, wake)));
-        let works = batch(inbox, time_until(start, wake));
+        // All that waits, or a slow log would never see how far behind it is. The permits bound that,
+        // and the log itself puts off the blocks that one turn has no time for.
+        let first = inbox.recv_timeout(time_until(start, wake));
+        let works = Vec::from_iter(first.into_iter().chain(inbox.try_iter()));
         let began = Instant::now();
         let mut heard = Vec::new();
         for work in works {

@@ -25,6 +25,8 @@ pub(crate) struct LogView {
 /// waiting for the coin, and on a fast network so many pass in a moment's pause.
 const FAR_BEHIND: u64 = 32;
 const LASTING: Duration = Duration::from_secs(3);
+/// It is level again at this lag. One that has only skipped to a snapshot is further behind.
+const LEVEL: u64 = 16;
 
 impl LogView {
     pub fn advance(&mut self, status: Status) {
@@ -32,7 +34,8 @@ impl LogView {
         let since = self.waiting_since.filter(|_| !moved).unwrap_or_else(Instant::now);
         self.waiting_since = (!status.waiting_for.is_empty()).then_some(since);
         let since = self.lagging_since.unwrap_or_else(Instant::now);
-        self.lagging_since = (status.lag > FAR_BEHIND).then_some(since);
+        let most = if self.lagging_since.is_some() { LEVEL } else { FAR_BEHIND };
+        self.lagging_since = (status.lag > most).then_some(since);
         self.status = status;
     }
 
@@ -116,6 +119,8 @@ mod tests {
         };
         assert_eq!(lags_later(1, 150), [false, true]);
         assert_eq!(lags_later(2, 200), [false, true]);
+        assert_eq!(lags_later(2, 21), [false, true], "it has only skipped to a snapshot");
         assert_eq!(lags_later(3, 12), [false, false]);
+        assert_eq!(lags_later(4, 21), [false, false]);
     }
 }
