@@ -17,8 +17,8 @@ pub struct Config {
     pub snapshot_rounds: u64,
     /// A snapshot is due after this many bytes of votes.
     pub snapshot_bytes: u64,
-    /// While a laggard catches up, a snapshot is put off for up to this many slots. Up to 125
-    /// parties, the log fills at most 500 a second.
+    /// While a laggard catches up, a snapshot is put off for up to this many slots. The log
+    /// fills at most 500 a second.
     pub postponed_slots: u64,
     /// A snapshot travels in chunks of this many bytes.
     pub chunk_bytes: usize,

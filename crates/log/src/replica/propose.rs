@@ -1,6 +1,6 @@
 //! When a party makes a block, and what goes in it.
 //!
-//! - A round lasts at least 2n ms or 250 ms, whichever is less.
+//! - A round lasts at least 2n ms, so a party checks at most 500 blocks a second at any size.
 //! - A party that has its quorum of blocks lingers for a missing quick author, for a sixth of the
 //!   round and at most 60 ms.
 //! - A party that is not among the quick spends at most a 25th of its uplink on blocks, but makes
@@ -18,8 +18,6 @@ use tidewater_base::{Disk, PartySet};
 
 /// The shortest round is n times this, so that a fast network does not cost a whole core.
 const PACE_PER_PARTY: Duration = Duration::from_millis(2);
-/// But no round is made longer than this, which a wide-area network takes anyway.
-const SLOWEST_PACE: Duration = Duration::from_millis(250);
 /// A party that has its quorum lingers for the quick authors for this part of the time that the
 /// quorum took, and at most this long. One that it leaves out holds the order up for a whole round.
 const LINGER_PART: u32 = 6;
@@ -241,7 +239,7 @@ impl Replica {
     }
 
     fn shortest_round(&self) -> Duration {
-        (PACE_PER_PARTY * self.identity.committee().n as u32).min(SLOWEST_PACE)
+        PACE_PER_PARTY * self.identity.committee().n as u32
     }
 
     /// Until when a party that no round waits for spares its narrow uplink.
