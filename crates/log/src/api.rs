@@ -15,6 +15,9 @@ pub const MAX_MESSAGE: usize = 1 << 20;
 pub struct Config {
     /// A snapshot is due after this many rounds.
     pub snapshot_rounds: u64,
+    /// Among more parties than this it is due sooner, after as many slots. Those are what a party has to
+    /// check after a restart.
+    pub snapshot_parties: usize,
     /// A snapshot is due after this many bytes of votes.
     pub snapshot_bytes: u64,
     /// While a laggard catches up, a snapshot is put off for up to this many slots. The log
@@ -60,6 +63,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             snapshot_rounds: 128,
+            snapshot_parties: 100,
             snapshot_bytes: 16 << 20,
             postponed_slots: 1 << 16,
             chunk_bytes: 256 << 10,
@@ -87,6 +91,7 @@ impl Config {
     pub fn tiny() -> Self {
         Self {
             snapshot_rounds: 16,
+            snapshot_parties: 100,
             snapshot_bytes: 256 << 10,
             postponed_slots: 512,
             chunk_bytes: 4 << 10,

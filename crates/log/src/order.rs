@@ -220,7 +220,8 @@ impl Cursor {
         }
         // However fast liars fill the log, they cannot make us snapshot all the time.
         let full = self.bytes_since_snapshot >= config.snapshot_bytes;
-        let rounds = if full { config.snapshot_rounds / 8 } else { config.snapshot_rounds };
+        let slots = config.snapshot_rounds * committee.n.min(config.snapshot_parties) as u64;
+        let rounds = if full { config.snapshot_rounds / 8 } else { slots / committee.n as u64 };
         self.snapshot_round + rounds
     }
 
@@ -452,6 +453,20 @@ fn rank(dag: &Dag, taken: &[DagPlace], quick: PartySet) -> Ranks {
     prompt.sort_by_key(|author| Reverse(first[*author] + bonus(*author)));
     let (quick, slower) = prompt.split_at(committee.quorum());
     Ranks { quick: quick.iter().copied().collect(), slower: slower.iter().copied().collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshots_are_no_more_slots_apart_among_256_than_among_100() {
+        let first = |n| {
+            let committee = Committee { n };
+            Cursor::new(committee).next_snapshot(committee, &Config::default())
+        };
+        assert_eq!([4, 100, 256].map(first), [128, 128, 50]);
+    }
 }
 
 #[cfg(test)]

@@ -4,13 +4,13 @@
 //! any one honest party can bring a laggard up to date.
 //!
 //! A *snapshot* is the ledger's state after one commit, and takes the place of the blocks before
-//! it. One is due every 128 rounds, or after 16 MiB of votes and at least 16 rounds. Once t+1
-//! parties have signed it, a party drops the blocks that are more than 16 rounds older.
+//! it. One is due every 128 rounds or 12,800 slots, or after 16 MiB of votes and at least 16 rounds.
+//! Once t+1 parties have signed it, a party drops the blocks that are more than 16 rounds older.
 //!
 //! A party that has fallen behind, a *laggard*, fetches the newest snapshot in chunks, and the
 //! rounds after it in stretches, each from many peers at once. It tells everyone that it is behind,
 //! and they repeat that in their blocks. While t+1 authors say so, the next snapshot is put off, to
-//! at most 65,536/n rounds after the last. That is over a minute at any size.
+//! at most 65,536/n rounds after the last. That is over two minutes at any size.
 
 mod download;
 
