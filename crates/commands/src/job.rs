@@ -28,12 +28,12 @@ pub struct JobArgs {
     /// The clearing job's catalogue, with the columns cell,group,limit
     #[arg(long, value_name = "FILE", group = "job")]
     catalogue: Option<PathBuf>,
-    /// What the clearing job reveals: alerts, groups or cells [default: groups]
+    /// What the clearing job reveals: alerts, groups or cells [default: groups, unless the standing order has alerts]
     #[arg(long, value_name = "LEVEL", conflicts_with = "program")]
     disclose: Option<Disclosure>,
-    /// Give `concentrated` only for a group in which some position is above this amount, or which t+3 banks
-    /// hold. With none, it shows on sparse books which groups are held. New terms with a publisher or over
-    /// 4,096 groups must give it [default: the series' own, or none]
+    /// Give `concentrated` only for a group in which some position is above this amount or, at the level
+    /// groups, which t+3 banks hold. With none, it shows on sparse books which groups are held. New terms
+    /// with a publisher or over 4,096 groups must give it [default: the series' own, or none]
     #[arg(long, value_name = "AMOUNT", conflicts_with = "program")]
     concentrated_above: Option<Floor>,
     /// The clearing job's filers, who run no node, with the columns filer,key
