@@ -132,12 +132,12 @@ def switch_to_this_release(nodes: Sequence[Node], revision: int = 1) -> None:
 
 def follow_to_this_release(node: Node) -> None:
     """A running node makes each switch that it has missed."""
-    while True:
-        assert is_outdated(node)
-        stage([node], release := release_of(node) + 1)
-        wait([node], release)
-        if release == OWN:
-            return
+    assert is_outdated(node)
+    for release in range(release_of(node) + 1, OWN + 1):
+        needs = f"needs release {release}"
+        assert soon(lambda needs=needs: needs in node.ok("status"), PATIENCE)
+        stage([node], release)
+    wait([node], OWN)
 
 
 def convert(consortium: Consortium, package: Package, case: str) -> list[Node]:

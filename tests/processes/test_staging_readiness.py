@@ -314,10 +314,8 @@ def test_a_node_does_not_stage_while_its_disk_holds_a_night_but_not_the_next_one
     alder, *_ = found_on_the_last_release(consortium, package)
     job = [*catalogue_of(consortium, 70_000), "--currency", "USD"]
     mib = (alder.json("approve", "x", "--preview", *job)["cost"]["disk_bytes"] >> 20) + 1
-    alder.kill()
-    alder.configure(disk_mib=str(mib))
-    start([alder])
     alder.ok(*order("nightly", time.time() + 7200), *job)
+    alder.configure(disk_mib=str(mib))
     refused = alder.answer("upgrade", "stage", OWN)
     assert refused.returncode and '"nightly" would not run' in refused.stderr, refused
     assert f"MiB of disk, and this node has {mib}" in refused.stderr
