@@ -14,9 +14,15 @@ const STEP: Duration = Duration::from_millis(1);
 /// Ports on real sockets, and their clock.
 pub struct Lockstep {
     now: Instant,
-    /// Each with when it has more to do.
-    ports: Vec<(Unstarted, Instant)>,
+    ports: Vec<SteppedPort>,
     inbox: ReceiveBuffer,
+}
+
+struct SteppedPort {
+    parts: Unstarted,
+    /// When it has more to do.
+    due: Instant,
+    stopped_until: Instant,
 }
 
 impl Default for Lockstep {
@@ -29,7 +35,7 @@ impl Lockstep {
     /// As [`Port::open_impaired`].
     pub fn open(&mut self, config: Config, impairment: Impairment) -> Result<Port, StartError> {
         let (port, parts) = Port::bind(config, Some(impairment), self.now)?;
-        self.ports.push((parts, self.now));
+        self.ports.push(SteppedPort { parts, due: self.now, stopped_until: self.now });
         Ok(port)
     }
 
@@ -38,12 +44,22 @@ impl Lockstep {
         self.now
     }
 
+    /// Gives the port in this place among the open ones no turn for a time. What it then reads counts as just
+    /// arrived, as on a virtual machine that stood still.
+    pub fn stop(&mut self, place: usize, time: Duration) {
+        self.ports[place].stopped_until = self.now + time;
+    }
+
     /// Lets so much time pass.
     pub fn run_for(&mut self, time: Duration) {
         let (end, mut events) = (self.now + time, Events::with_capacity(64));
         while self.now < end {
             self.now += STEP;
-            self.ports.retain_mut(|(Unstarted { driver, poll, .. }, due)| {
+            self.ports.retain_mut(|SteppedPort { parts, due, stopped_until }| {
+                if self.now < *stopped_until {
+                    return true;
+                }
+                let Unstarted { driver, poll, .. } = parts;
                 drop(poll.poll(&mut events, Some(Duration::ZERO)));
                 driver.notify(&events);
                 if events.is_empty() && self.now < *due {

@@ -8,6 +8,9 @@ pub(crate) const PACKET_OVERHEAD: usize = 48;
 /// Unused time that may be made up for, so that a late wake-up loses no rate.
 const CATCH_UP: Duration = Duration::from_millis(8);
 
+/// Sending for this long without a rest shows on a path that carries much less.
+pub(crate) const SUSTAINED: Duration = Duration::from_millis(20);
+
 /// Converts Mbit/s to bytes a second.
 pub(crate) fn bytes_per_second(mbit_s: u32) -> f64 {
     f64::from(mbit_s) * 125_000.0
@@ -46,17 +49,27 @@ pub(crate) struct Pacer {
     pub spent: Spent,
     /// More is waiting, so the time until it goes counts as spent.
     pub backlog: bool,
+    /// Since when it has let no time go unused.
+    busy_since: Instant,
 }
 
 impl Pacer {
     pub fn new(now: Instant, rate: f64) -> Self {
-        Self { rate, free_at: now, spent: Spent::default(), backlog: false }
+        Self { rate, free_at: now, spent: Spent::default(), backlog: false, busy_since: now }
+    }
+
+    /// Whether its whole rate had been in use for a while at the last payment, which was at `now`.
+    pub fn is_sustained(&self, now: Instant) -> bool {
+        now - self.busy_since >= SUSTAINED
     }
 
     pub fn pay(&mut self, now: Instant, bytes: usize) {
         // The bytes start where the last ones ended, unless that was too long ago to make up for.
         let start = self.free_at.max(now.checked_sub(CATCH_UP).unwrap_or(now));
         let waited = start - self.free_at;
+        if !waited.is_zero() {
+            self.busy_since = now;
+        }
         let cost = bytes as f64 / self.rate;
         self.spent.bytes += bytes as f64;
         self.spent.seconds += cost + if self.backlog { waited.as_secs_f64() } else { 0.0 };

@@ -112,6 +112,9 @@ impl Flow {
     /// Starts afresh under a new budget, on the sources from `next` on.
     pub(super) fn rebudget(&mut self, now: Instant, next: u32, change: BudgetChange) {
         self.ballot.renew(next, change);
+        if change == BudgetChange::Stalled {
+            self.gauge.expect_stalls(now);
+        }
         // What made the budget fall was not this link's fault, so neither were its own recent cuts.
         if change != BudgetChange::Rose {
             self.cap.pardon(now, next);
@@ -151,6 +154,7 @@ mod tests {
                 at: now,
                 is_data: true,
                 is_open: false,
+                is_sustained: false,
                 link,
                 node,
             });

@@ -311,7 +311,9 @@ impl Link {
             // TCP's stalls look like a full queue, and would take the link's cap and the node's budget down.
             Way::Tunnel(..) => gauge.take(now, report, rtt, &wire.socket.lateness).and(None),
         };
-        if let Some(sample) = sample {
+        self.flow.ballot.proven_at = self.flow.gauge.proven_at;
+        if let Some(heard) = sample {
+            let sample = heard.of_the_rate();
             if sample.is_heavy_loss() {
                 tracing::trace!(party = self.party, ?sample, "heavy loss");
                 wire.has_lost_much = true;
@@ -320,7 +322,7 @@ impl Link {
             wire.alarmed |= self.flow.ballot.hear(now, &sample);
             let has_fallen = self.flow.cap.hear(now, &sample, self.framing.parity.next());
             // A path that has stopped carrying long frames looks just like this.
-            if has_fallen && sample.is_mostly_lost() {
+            if has_fallen && sample.is_mostly_lost() || heard.is_idle && heard.is_heavy_loss() {
                 self.framing.size.doubt(now);
             }
             self.flow.pacer.rate = self.flow.cap.rate;
@@ -393,7 +395,15 @@ mod tests {
 
     fn send_until(to: &mut Link, at: Instant, end: u32) {
         let [link, node] = Default::default();
-        to.flow.gauge.sent(Burst { end, at, is_data: true, is_open: false, link, node });
+        to.flow.gauge.sent(Burst {
+            end,
+            at,
+            is_data: true,
+            is_open: false,
+            is_sustained: false,
+            link,
+            node,
+        });
         to.hold_back(at);
     }
 

@@ -37,6 +37,7 @@ mod receiver;
 mod runs;
 mod sender;
 mod sequencer;
+mod sightings;
 #[cfg(test)]
 mod tests;
 
@@ -46,3 +47,4 @@ pub(crate) use packing::{MAX_PACKET, RECORD, whole_packets};
 pub(crate) use receiver::{Receiver, Reception};
 pub(crate) use runs::{LONGEST_RUN, LossRuns};
 pub(crate) use sender::{BurstPlan, Guard, Sender};
+pub(crate) use sightings::Sightings;

@@ -6,6 +6,7 @@ use super::{
     frame::{FIELDS, Frame, FrameKind, MAX_FRAME},
     packing::{Joiner, whole_packets},
     sequencer::Sequencer,
+    sightings::Sightings,
 };
 use bytes::BytesMut;
 use std::{
@@ -39,6 +40,9 @@ pub(crate) struct Reception {
     /// The sources that were let go or given up, and those of them that came by themselves.
     pub passed: u32,
     pub arrived: u32,
+    /// The sources up to the furthest, and those up to the end of the last gap.
+    pub seen: Sightings,
+    pub seen_to_gap: Sightings,
     /// The sources that were lost in [runs](super::runs), the serial number after the last run, and
     /// the longest run of late.
     pub lost_in_runs: u32,
@@ -59,6 +63,8 @@ pub(crate) struct Receiver {
     blocks: VecDeque<ArrivingBlock>,
     sequencer: Sequencer,
     joiner: Joiner,
+    seen: Sightings,
+    seen_to_gap: Sightings,
     newest: Option<(u32, Instant)>,
     before_gap: Option<(u32, Instant)>,
     disorder: Disorder,
@@ -108,8 +114,15 @@ impl Receiver {
         {
             let before_gap = self.newest.filter(|(newest, _)| serial.wrapping_sub(*newest) > GAP);
             self.before_gap = self.before_gap.or(before_gap);
+            if before_gap.is_some() {
+                self.seen.gaps = self.seen.gaps.wrapping_add(1);
+                self.seen_to_gap = Sightings { end: serial, ..self.seen };
+            }
+            self.seen.end = serial.wrapping_add(1);
             self.newest = Some((serial, at));
         }
+        let is_original = source.is_some() && !matches!(frame.kind, FrameKind::Lone { copy: true });
+        self.seen.sources = self.seen.sources.wrapping_add(is_original.into());
         self.sequencer.disorder = self.disorder.get();
     }
 
@@ -188,6 +201,8 @@ impl Receiver {
         Reception {
             passed,
             arrived,
+            seen: self.seen,
+            seen_to_gap: self.seen_to_gap,
             lost_in_runs: self.sequencer.runs.lost,
             run_end: self.sequencer.runs.end,
             longest_run: self.sequencer.runs.longest(),

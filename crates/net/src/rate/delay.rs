@@ -33,10 +33,15 @@ impl Delay {
         (delay - jitter.as_micros() as i64).max(self.least.get().unwrap_or(delay))
     }
 
+    /// How far a delay is above the least.
+    pub fn above_least(&self, delay: i64) -> Duration {
+        Duration::from_micros((delay - self.least.get().unwrap_or(delay)) as u64)
+    }
+
     /// Takes a delay that the path alone caused.
     pub fn read(&mut self, now: Instant, delay: i64) {
-        let least = self.least.add(now, delay);
-        let above = Duration::from_micros((delay - least) as u64);
+        self.least.add(now, delay);
+        let above = self.above_least(delay);
         let last = self.last.filter(|(at, _)| now - *at < CLOSE);
         self.last = Some((now, above));
         self.queue = last.map_or(above, |_| (self.queue * (MEMORY - 1) + above) / MEMORY);

@@ -5,13 +5,15 @@ use super::{
     report::{Report, WORTH_REPORTING},
     runs::Runs,
     serial::after,
-    tally::{STANDING_QUEUE, Sample},
+    stalls::Stalls,
+    stretch::Stretch,
+    tally::{SOME_QUEUE, STANDING_QUEUE, Sample},
     train::Train,
 };
 use crate::{
     lateness::Lateness,
-    pacer::Spent,
-    parity::{LossRuns, MAX_DISORDER},
+    pacer::{SUSTAINED, Spent},
+    parity::{LossRuns, MAX_DISORDER, Sightings},
 };
 use std::{
     collections::VecDeque,
@@ -29,6 +31,8 @@ const QUEUE_MEMORY: f64 = 512.0;
 const OUTAGE: Duration = Duration::from_millis(1250);
 /// A transfer that got through vouches for the path for this long.
 const TRIED: Duration = Duration::from_secs(60);
+/// A node that spends less than this share of the time on sending is idle.
+const IDLE: f64 = 0.5;
 /// A peer that never reports gets no longer a record.
 const MAX_BURSTS: usize = 4096;
 
@@ -41,6 +45,8 @@ pub(crate) struct Burst {
     pub is_data: bool,
     /// No parity left with them, so the next source is the link's next frame.
     pub is_open: bool,
+    /// The link or the node had been sending at its whole rate for a while.
+    pub is_sustained: bool,
     /// The link's and the node's pacers, before and after.
     pub link: [Spent; 2],
     pub node: [Spent; 2],
@@ -88,6 +94,11 @@ pub(crate) struct Gauge {
     calm: Loss,
     queued: Loss,
     runs: Runs,
+    stalls: Stalls,
+    /// What the peer had seen by the end of the last [`Stretch`].
+    stretched: Sightings,
+    /// When the last frames left that proved their pace.
+    pub proven_at: Option<Instant>,
 }
 
 impl Gauge {
@@ -105,6 +116,9 @@ impl Gauge {
             calm: Loss::default(),
             queued: Loss::default(),
             runs: Runs::default(),
+            stalls: Stalls::default(),
+            stretched: Sightings::default(),
+            proven_at: None,
             may_excuse: true,
             tried_at: None,
         }
@@ -157,6 +171,11 @@ impl Gauge {
         self.train.as_ref().is_some_and(|train| train.is_awaited(now, self.passed))
     }
 
+    /// Notes that the node's other links have met a stall.
+    pub fn expect_stalls(&mut self, now: Instant) {
+        self.stalls.expect(now);
+    }
+
     /// Lets no earlier transfer vouch for the path, since it will now be sent to much faster.
     pub fn untry(&mut self) {
         self.tried_at = None;
@@ -174,7 +193,11 @@ impl Gauge {
     }
 
     fn burst_of(&self, serial: u32) -> Option<&Burst> {
-        self.bursts.get(self.bursts.partition_point(|burst| after(burst.end, serial) == 0))
+        self.bursts.get(self.place_of(serial))
+    }
+
+    fn place_of(&self, serial: u32) -> usize {
+        self.bursts.partition_point(|burst| after(burst.end, serial) == 0)
     }
 
     /// Takes a report, and says what it shows.
@@ -200,6 +223,15 @@ impl Gauge {
             train.hear_gap(serial, |sent| delay_of(self.origin, sent, micros));
         }
         let delay = newest.and_then(|(serial, micros)| self.read(now, serial, micros, lateness));
+        if let Some((serial, _)) = newest {
+            self.reach(serial.wrapping_add(1));
+        }
+        self.reach(report.passed);
+        self.look_for_stalls(now, report, delay);
+        // On a path that stalls, a long delay is a queue only once it has outlasted the link's patience.
+        let is_calm = |delay| self.delay.above_least(delay) <= SOME_QUEUE;
+        let delay = delay.filter(|&delay| is_calm(delay) || !self.stalls.is_patient());
+        delay.inspect(|&delay| self.delay.read(now, delay));
         let queue = self.delay.queue;
         if let Some(waited) =
             report.before_gap.and_then(|frame| self.time_in_queue(frame, lateness))
@@ -214,29 +246,11 @@ impl Gauge {
             self.runs.note_end(burst.end != report.run_end);
         }
         let lost = frames.saturating_sub(after(report.arrived, self.arrived));
-        // Small messages that drew no report of their own may be much older than the rest.
-        let span = self.burst_of(first.wrapping_add(WORTH_REPORTING.min(frames / 2)));
-        let span = span.zip(self.burst_of(report.passed.wrapping_sub(1))).filter(|_| frames > 0);
-        let sample = span.map(|(from, to)| Sample {
-            first,
-            frames,
-            lost,
-            link_pace: to.link[1].pace_since(from.link[0]),
-            node_pace: to.node[1].pace_since(from.node[0]),
-            timed: self.train.as_ref().and_then(|train| train.rate(first)),
-            is_data: from.is_data || to.is_data,
-            delay: delay.map(|delay| (delay, to.node[1].seconds)),
-            queue,
-            noise: self.noise(),
-            lagged: report.lagged,
-        });
+        let sample = self.sample(first, frames, lost, delay);
+        let sample = sample.map(|sample| Sample { lagged: report.lagged, ..sample });
 
         self.passed = report.passed;
         self.arrived = report.arrived;
-        if let Some((serial, _)) = newest {
-            self.reach(serial.wrapping_add(1));
-        }
-        self.reach(self.passed);
         let is_reported = |burst: &&Burst| after(burst.end, self.passed) == 0;
         let reported = self.bursts.iter().take_while(is_reported).count();
         self.bursts.drain(..reported);
@@ -255,8 +269,82 @@ impl Gauge {
         self.excused = first;
         let mut sample = sample?;
         self.runs.excuse(&mut sample, in_runs);
+        let sample = self.stalls.sift(sample)?;
         self.count(now, &sample);
         Some(sample)
+    }
+
+    /// Describes so many sources from `first` on, of which so many were lost.
+    fn sample(&self, first: u32, frames: u32, lost: u32, delay: Option<i64>) -> Option<Sample> {
+        let nth = |nth: u32| self.burst_of(first.wrapping_add(nth));
+        // Small messages that drew no report of their own may be much older than the rest.
+        let (from, to) = (nth(WORTH_REPORTING.min(frames / 2))?, nth(frames.checked_sub(1)?)?);
+        let is_data = from.is_data || to.is_data;
+        let sending = to.node[1].seconds - from.node[0].seconds;
+        Some(Sample {
+            first,
+            frames,
+            lost,
+            link_pace: to.link[1].pace_since(from.link[0]),
+            node_pace: to.node[1].pace_since(from.node[0]),
+            timed: self.train.as_ref().and_then(|train| train.rate(first)),
+            is_data,
+            delay: delay.map(|delay| (delay, to.node[1].seconds)),
+            queue: self.delay.queue,
+            noise: self.noise(),
+            lagged: false,
+            is_idle: !is_data
+                && !self.is_padding(first)
+                && sending < IDLE * (to.at - from.at).as_secs_f64(),
+            stalled_at: self.stalls.suspected_at(),
+        })
+    }
+
+    /// Whether a run of frames from this one on has any of a sounding.
+    fn is_padding(&self, first: u32) -> bool {
+        self.train.as_ref().is_some_and(|train| !train.is_before(first))
+    }
+
+    /// Takes the sources that reports have mentioned since the last stretch, once they are enough for one.
+    /// The last of them had this delay. Those after a gap are a stretch of their own, if they took a while.
+    fn look_for_stalls(&mut self, now: Instant, report: &Report, delay: Option<i64>) {
+        if after(self.reached, self.stretched.end) < WORTH_REPORTING {
+            return;
+        }
+        let resumed = report.seen_to_gap.end;
+        let sent = [resumed, self.reached.wrapping_sub(1)].map(|serial| self.burst_of(serial));
+        if let [Some(from), Some(to)] = sent
+            && after(resumed, self.stretched.end) > 0
+            && after(self.reached, resumed) >= WORTH_REPORTING / 2
+            && to.at - from.at >= SUSTAINED
+        {
+            self.end_stretch(now, report.seen_to_gap, delay);
+        }
+        self.end_stretch(now, Sightings { end: self.reached, ..report.seen }, delay);
+    }
+
+    /// Ends a stretch where the peer had seen this much.
+    fn end_stretch(&mut self, now: Instant, seen: Sightings, delay: Option<i64>) {
+        let before = std::mem::replace(&mut self.stretched, seen);
+        let (first, frames) = (before.end, after(seen.end, before.end));
+        let lost = frames.saturating_sub(after(seen.sources, before.sources));
+        let Some(sample) = self.sample(first, frames, lost, None) else {
+            return;
+        };
+        let queue = delay.map_or(sample.queue, |delay| self.delay.above_least(delay));
+        let places = self.place_of(first)..=self.place_of(seen.end.wrapping_sub(1));
+        let data = || self.bursts.range(places.clone()).filter(|burst| burst.is_data);
+        let &Burst { at, is_sustained, .. } =
+            data().next_back().unwrap_or(&self.bursts[*places.end()]);
+        let stretch = Stretch {
+            sample: Sample { queue, ..sample },
+            bursts: data().count(),
+            gaps: after(seen.gaps, before.gaps),
+            sent_at: at,
+            is_sustained,
+        };
+        self.proven_at = stretch.is_proof().then_some(at).or(self.proven_at);
+        self.stalls.hear(now, stretch);
     }
 
     /// Notes that reports have mentioned the sources before `serial`.
@@ -279,22 +367,20 @@ impl Gauge {
         if lateness.covers(sent) {
             return None;
         }
-        let delay = self.delay.without_jitter(delay, self.disorder);
-        self.delay.read(now, delay);
-        Some(delay)
+        Some(self.delay.without_jitter(delay, self.disorder))
     }
 
     /// How long a source waited in a queue, by its time of arrival, unless that is our own doing.
     fn time_in_queue(&self, (serial, micros): (u32, u64), lateness: &Lateness) -> Option<Duration> {
         let sent = Some(self.burst_of(serial)?.at).filter(|sent| !lateness.covers(*sent))?;
         let delay = self.delay.without_jitter(delay_of(self.origin, sent, micros), self.disorder);
-        Some(Duration::from_micros((delay - self.delay.least()?) as u64))
+        self.has_reading().then(|| self.delay.above_least(delay))
     }
 
     fn count(&mut self, now: Instant, sample: &Sample) {
         self.may_excuse |= !sample.is_mostly_lost();
-        let is_padding = self.train.as_ref().is_some_and(|train| !train.is_before(sample.first));
-        if sample.is_data && !is_padding && sample.frames >= 2 * WORTH_REPORTING {
+        if sample.is_data && !self.is_padding(sample.first) && sample.frames >= 2 * WORTH_REPORTING
+        {
             self.tried_at = (!sample.is_mostly_lost()).then_some(now);
         }
         if sample.has_queue() {
@@ -329,7 +415,15 @@ mod tests {
         let mut gauge = Gauge::new(start);
         for end in [1, 25] {
             let [link, node] = Default::default();
-            gauge.sent(Burst { end, at: start, is_open: false, is_data: false, link, node });
+            gauge.sent(Burst {
+                end,
+                at: start,
+                is_open: false,
+                is_data: false,
+                is_sustained: false,
+                link,
+                node,
+            });
         }
         let hear = |(at_ms, passed, arrived, delay_ms): (u64, u32, u32, u64)| {
             let newest = Some((passed - 1, 1000 * delay_ms));

@@ -11,7 +11,8 @@
 //! - A congested link: It loses over 6%, or 2% while its delay is 12 ms above its least, and half
 //!   as much again as it usually does. Or its delay grows by 100 ms.
 //!
-//! A path's own [runs] of losses are ignored, and so is loss during an outage. A link whose report is 250 ms overdue sends only `Log` and
+//! A path's own [runs] of losses are ignored, and so is loss during an outage, what [stalls] do, and what an
+//! idle node loses beside no queue. A link whose report is 250 ms overdue sends only `Log` and
 //! `Prompt` until one comes. One that has yet to carry a transfer, or has just lost much of one,
 //! has little in flight until more gets through.
 //!
@@ -26,6 +27,11 @@
 //! every honest link is clear. Beside one that is congested, they can take it to half of what that
 //! link suggests. While the budget holds data back, it is tried higher every 4 to 32 s. A peer that
 //! was slow to read its own socket says so, and its losses lower only its link's cap.
+//!
+//! A stall of the node's own host troubles every link at once, and among many members it swallows whole stints
+//! before any link has seen two. So the budget does not fall if most congested links lost frames as in a stall,
+//! and others have since carried the budget. All links then become patient. Liars can call for that, but
+//! it only puts a cut off until the honest links have lost their patience.
 //!
 //! A longer route looks like a queue at first. But the node pauses after each cut of its budget,
 //! which empties a real queue. So delay that outlasts the pause is taken for a new route.
@@ -45,6 +51,8 @@ mod report;
 mod runs;
 mod serial;
 mod sounding;
+mod stalls;
+mod stretch;
 mod tally;
 #[cfg(test)]
 mod tests;

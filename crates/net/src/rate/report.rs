@@ -1,7 +1,7 @@
 //! What a receiver tells the sender about its frames, and when.
 
 use super::serial::after;
-use crate::parity::Reception;
+use crate::parity::{Reception, Sightings};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
 use tidewater_base::PartySet;
@@ -23,6 +23,9 @@ pub(crate) struct Report {
     /// The sources that were let go or given up, and those of them that came by themselves.
     pub passed: u32,
     pub arrived: u32,
+    /// The sources up to the furthest, and those up to the end of the last gap.
+    pub seen: Sightings,
+    pub seen_to_gap: Sightings,
     /// The sources that were lost in runs, the serial number after the last run, and the longest
     /// run of late.
     pub lost_in_runs: u32,
@@ -110,6 +113,8 @@ impl Reporter {
         self.last = Report {
             passed: progress.passed,
             arrived: progress.arrived,
+            seen: progress.seen,
+            seen_to_gap: progress.seen_to_gap,
             lost_in_runs: progress.lost_in_runs,
             run_end: progress.run_end,
             longest_run: progress.longest_run,

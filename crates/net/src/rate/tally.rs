@@ -1,7 +1,7 @@
 //! Tells congestion from chance.
 
 use super::serial::after;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Loss up to this is taken for noise, or half as much again as the link usually has.
 const RANDOM_LOSS: f64 = 0.06;
@@ -41,6 +41,10 @@ pub(crate) struct Sample {
     pub(super) noise: f64,
     /// The receiver may have lost them itself.
     pub(super) lagged: bool,
+    /// They were small messages, and the node was far from using its budget.
+    pub is_idle: bool,
+    /// When the link's last frames left whose trouble looks like a stall, unless it has lasted too long for one.
+    pub(super) stalled_at: Option<Instant>,
 }
 
 impl Sample {
@@ -65,6 +69,16 @@ impl Sample {
     /// Whether more were lost than is ever taken for noise.
     pub(super) fn has_loss(&self) -> bool {
         f64::from(self.lost) > 1.0 + RANDOM_LOSS * f64::from(self.frames)
+    }
+
+    /// Whether more were lost than this link's noise explains.
+    pub(super) fn has_unusual_loss(&self) -> bool {
+        f64::from(self.lost) > 1.0 + RANDOM_LOSS.max(1.5 * self.noise) * f64::from(self.frames)
+    }
+
+    /// The same without the losses that no lower rate would have spared: those of an idle node, beside no queue.
+    pub fn of_the_rate(self) -> Self {
+        Self { lost: if self.is_idle && self.queue <= SOME_QUEUE { 0 } else { self.lost }, ..self }
     }
 
     pub(super) fn has_queue(&self) -> bool {

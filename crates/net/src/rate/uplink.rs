@@ -65,8 +65,18 @@ const UNDRAINED: f64 = 0.8;
 const BETWEEN_PAUSES: Duration = Duration::from_secs(10);
 /// A queue that t links or fewer see, and that so many cuts do not end, may be their longer route.
 const MAX_DRAINS: u32 = 4;
+/// Deep trouble was a stall if one link for so many congested ones has since carried the budget.
+const CONGESTED_PER_PROOF: usize = 8;
 /// A cut aims this far below what was delivered.
 const BACK_OFF: f64 = 0.98;
+
+/// What congestion looks like. Any stall comes before a bottleneck, which has no end.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    /// It took frames that left at this time.
+    Stall(Instant),
+    Bottleneck,
+}
 
 /// What one link has seen since the budget last changed.
 #[derive(Default)]
@@ -89,6 +99,10 @@ pub(crate) struct UplinkBallot {
     /// The last change was a slight cut, so such an assessment counts from the last larger one on.
     lenient: bool,
     steady_from: u32,
+    /// What the last congestion was like, unless only small messages have shown any.
+    cause: Option<Cause>,
+    /// When the last frames left that proved their pace.
+    pub proven_at: Option<Instant>,
 }
 
 impl UplinkBallot {
@@ -141,6 +155,10 @@ impl UplinkBallot {
         }
         if let Assessment::Congested(share) = assessment {
             self.congested += frames;
+            // Small messages are too far apart to show when they were lost.
+            if sample.is_data || sample.has_queue() {
+                self.cause = Some(sample.stalled_at.map_or(Cause::Bottleneck, Cause::Stall));
+            }
             // If the uplink is at fault, every link loses this share of all that the node sends.
             let estimate = sample.timed.unwrap_or(sample.node_pace * share) * BACK_OFF;
             self.is_timed = sample.timed.is_some();
@@ -168,6 +186,8 @@ struct BallotCount {
     mostly_clear: bool,
     mostly_troubled: bool,
     mostly_congested: bool,
+    /// Whether most congestion was like a stall, and the uplink has carried the budget since.
+    has_come_clear: bool,
 }
 
 impl BallotCount {
@@ -178,6 +198,7 @@ impl BallotCount {
         let mut estimates = Vec::new();
         let mut timed = Vec::new();
         let mut queues = Vec::new();
+        let mut causes = Vec::new();
         // A queue takes time to fill, so frames that were clear before it showed prove nothing.
         let mut clear = 0.0;
         for ballot in ballots {
@@ -185,6 +206,7 @@ impl BallotCount {
                 queues.push(ballot.queue);
                 if ballot.congested > 0.0 {
                     estimates.push(ballot.estimate);
+                    causes.extend(ballot.cause);
                     timed.extend(ballot.is_timed.then_some(ballot.estimate));
                 }
             } else {
@@ -194,8 +216,15 @@ impl BallotCount {
         estimates.sort_by(f64::total_cmp);
         timed.sort_by(f64::total_cmp);
         queues.sort_by_key(|&queue| Reverse(queue));
+        causes.sort();
+        let proofs_since = |at| ballots.iter().filter(|it| it.proven_at > Some(at)).count();
+        let has_come_clear = match causes.get(causes.len() / 2) {
+            Some(&Cause::Stall(at)) => CONGESTED_PER_PROOF * proofs_since(at) >= causes.len(),
+            Some(Cause::Bottleneck) | None => false,
+        };
         Self {
             t,
+            has_come_clear,
             estimates,
             timed: timed.get(t).copied(),
             queues,
@@ -210,6 +239,10 @@ impl BallotCount {
         self.estimates.get(self.t).copied()
     }
 
+    fn median_estimate(&self) -> Option<f64> {
+        self.estimates.get(self.estimates.len() / 2).copied()
+    }
+
     /// The (t+1)th longest queue. An honest link's is no shorter.
     fn honest_queue(&self) -> Duration {
         self.queues.get(self.t).copied().unwrap_or_default()
@@ -222,6 +255,14 @@ impl BallotCount {
         // While most of the troubled links are congested, a few more of them will allow a deeper cut.
         let is_early = congested <= self.t && troubled < 2 * congested;
         troubled > self.t && !is_early
+    }
+
+    /// Whether what calls for a deep cut of this budget was a stall.
+    fn is_stall(&self, budget: f64) -> bool {
+        let estimate = self.honest_estimate().and(self.median_estimate());
+        self.has_come_clear
+            && self.timed.is_none()
+            && estimate.is_some_and(|it| it < DEEP_CUT * budget)
     }
 
     /// Whether t+1 links see a long delay, and no more than t are congested.
@@ -251,6 +292,8 @@ pub(crate) enum BudgetChange {
         slightly: bool,
     },
     Rose,
+    /// What passed for congestion was a stall, so the budget stays. The links should expect more.
+    Stalled,
     /// What passed for a queue is a longer route. The links must read their least delay afresh.
     Rerouted {
         /// First the node should send nothing for this long, so that no true queue is left.
@@ -329,6 +372,9 @@ impl Uplink {
         ballots: &[&UplinkBallot],
     ) -> Option<BudgetChange> {
         let count = BallotCount::of(now, t, ballots);
+        if count.is_stall(self.budget) {
+            return Some(BudgetChange::Stalled);
+        }
         self.review_minimum(&count);
         if self.is_undrained(&count) {
             self.drained = None;
@@ -384,8 +430,7 @@ impl Uplink {
         self.drains = if count.is_drain() { self.drains + 1 } else { 0 };
         self.delivered = count.estimates.last().copied().unwrap_or(self.delivered);
         let before = self.budget;
-        let median = count.estimates.get(count.estimates.len() / 2).copied();
-        let by_loss = median.unwrap_or(self.budget).max(self.budget / DEEPEST_CUT);
+        let by_loss = count.median_estimate().unwrap_or(self.budget).max(self.budget / DEEPEST_CUT);
         self.fall(now, count.timed.unwrap_or(by_loss));
         if count.timed.is_some() {
             // That is a good estimate, and a search from it would only overshoot.

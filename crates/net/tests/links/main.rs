@@ -3,8 +3,10 @@
 mod cluster;
 mod delivery;
 mod lifecycle;
+mod lockstep;
 mod mocks;
 mod notices;
 mod rates;
 mod rosters;
+mod stalls;
 mod tunnels;

@@ -2,40 +2,14 @@
 //!
 //! These run in lockstep, since a thread that waits for a core looks just like a queue on the path.
 
-use crate::cluster::{Cluster, Node, PATIENCE, join, pattern, wan};
-use std::{
-    cell::RefCell,
-    time::{Duration, Instant},
+use crate::{
+    cluster::{Cluster, Node, pattern, wan},
+    lockstep::{eventually, now, sleep, start},
 };
-use tidewater_net::{Conditions, Config, Event, Impairment, Lane, Lockstep, Membership};
+use std::time::Duration;
+use tidewater_net::{Conditions, Config, Event, Lane};
 
 const N: usize = 7;
-
-thread_local! {
-    static PORTS: RefCell<Lockstep> = RefCell::default();
-}
-
-fn now() -> Instant {
-    PORTS.with_borrow(Lockstep::now)
-}
-
-fn sleep(time: Duration) {
-    PORTS.with_borrow_mut(|ports| ports.run_for(time));
-}
-
-fn eventually(what: &str, holds: impl Fn() -> bool) {
-    let start = now();
-    while !holds() {
-        assert!(now() - start < PATIENCE, "never saw: {what}");
-        sleep(Duration::from_millis(10));
-    }
-}
-
-fn start(membership: Membership, config: Config, conditions: Conditions) -> Node {
-    let impairment = Impairment::new(conditions);
-    let port = PORTS.with_borrow_mut(|ports| ports.open(config, impairment.clone())).unwrap();
-    join(&port, membership, impairment)
-}
 
 /// Linked nodes, of which the first has these conditions.
 fn consortium(first: Conditions) -> Vec<Node> {

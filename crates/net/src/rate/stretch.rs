@@ -1,0 +1,71 @@
+//! What the pattern of a few frames' fates says of a path: that it carries their pace, stood still, or is full.
+
+use super::tally::{SOME_QUEUE, STANDING_QUEUE, Sample};
+use std::time::Instant;
+
+/// So many bursts in a row seldom slip through a full bottleneck.
+const PROOF_BURSTS: usize = 3;
+/// A stall takes whole bursts, at least so many in a row. A full bottleneck takes the tail of one after another.
+const GAP_BURSTS: f64 = 2.0;
+/// So many shorter gaps are no edges of stalls.
+const MANY_GAPS: u32 = 3;
+/// A proof gainsays trouble if its pace is this many times what was then delivered, within these shares of the
+/// pace then. One link may lose much more than its share, and the least cut is by 4%.
+const MARGIN: f64 = 1.3;
+const LEAST_PACE: f64 = 0.35;
+const MOST_PACE: f64 = 0.98;
+
+/// What became of the sources that a report newly mentions. That is known sooner than a [`Sample`], which waits
+/// for parity, and so it shows the short spells between two stalls.
+#[derive(Clone, Copy)]
+pub(super) struct Stretch {
+    /// Its queue is the last frame's own, and no average.
+    pub sample: Sample,
+    /// The bursts of a transfer among them, and the runs of missing ones.
+    pub bursts: usize,
+    pub gaps: u32,
+    /// When the last of those bursts left, and whether it was [sustained](super::Burst::is_sustained).
+    pub sent_at: Instant,
+    pub is_sustained: bool,
+}
+
+impl Stretch {
+    pub fn is_clear(&self) -> bool {
+        !self.sample.has_unusual_loss() && self.sample.queue <= SOME_QUEUE
+    }
+
+    /// Whether it shows that the path carries its pace.
+    pub fn is_proof(&self) -> bool {
+        self.is_clear() && self.is_sustained && self.bursts >= PROOF_BURSTS
+    }
+
+    /// Whether it was held up and lost nothing, or lost much at once and left no queue behind.
+    pub fn is_like_a_stall(&self) -> bool {
+        if self.sample.queue > SOME_QUEUE {
+            self.sample.queue > STANDING_QUEUE && !self.sample.has_unusual_loss()
+        } else {
+            self.sample.is_heavy_loss() && self.has_long_gaps()
+        }
+    }
+
+    /// Whether it has lost a part of one burst after another, as no stall does.
+    pub fn is_riddled(&self) -> bool {
+        self.sample.has_unusual_loss() && self.gaps >= MANY_GAPS && !self.has_long_gaps()
+    }
+
+    /// Whether it proves a pace that a path as narrow as the `troubled` stretch suggests would not carry.
+    pub fn gainsays(&self, troubled: &Self) -> bool {
+        let share = (MARGIN * (1.0 - troubled.lost_share())).clamp(LEAST_PACE, MOST_PACE);
+        self.is_proof()
+            && self.sample.link_pace >= share * troubled.sample.link_pace
+            && self.sample.node_pace >= share * troubled.sample.node_pace
+    }
+
+    fn lost_share(&self) -> f64 {
+        f64::from(self.sample.lost) / f64::from(self.sample.frames)
+    }
+
+    fn has_long_gaps(&self) -> bool {
+        self.lost_share() * self.bursts as f64 >= GAP_BURSTS * f64::from(self.gaps.max(1))
+    }
+}
