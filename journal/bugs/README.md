@@ -212,6 +212,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [net-loose-frame-voids-a-transfer](net-loose-frame-voids-a-transfer.md) | One lost probe could make a whole urgent message be sent again |
 | [net-twins-that-take-turns-are-not-told](net-twins-that-take-turns-are-not-told.md) | Two nodes with one key took a quiet link in turn, and neither was told |
 | [new-command-beside-an-old-node](new-command-beside-an-old-node.md) | Beside an older node, `status` said "missing field needs_key" |
+| [new-long-tables-lost-the-order](new-long-tables-lost-the-order.md) | A disk that was lost while an order's long tables changed took the confirmed order with it |
 | [old-backup-overwrites-the-roster](old-backup-overwrites-the-roster.md) | An old backup overwrote the folder's roster, and the node never caught up |
 | [old-backup-resumes-a-withdrawn-night](old-backup-resumes-a-withdrawn-night.md) | A backup of the old release, restored after the upgrade, took part in a night that the bank had cancelled |
 | [old-report-keeps-a-wrong-cure](old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |

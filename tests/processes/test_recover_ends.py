@@ -6,7 +6,6 @@ import pytest
 from clock import Clock
 from codes import OUTDATED, REFUSED
 from consortium import PATIENCE, Consortium, Done, Node, each, order, soon, start
-from expected import expect, racy_issue
 from relay import relayed
 from releases import NEXT, OWN, Package, stage, switch_to, wait
 from steps import DAY, HOUR, running
@@ -26,7 +25,7 @@ def change_of_tables(consortium: Consortium) -> list[object]:
 
 def stands(node: Node, revision: int) -> bool:
     shown = node.json("schedule", "show")
-    return shown["revision"] == revision and "waits for the ledger" not in str(shown)
+    return shown["revision"] == revision and not shown["pending"]
 
 
 def lose_the_disk_beside_new_tables(consortium: Consortium) -> Done:
@@ -56,12 +55,12 @@ def test_an_order_whose_tables_no_member_has_is_named_after_all_else_is_back(
     assert "gross" in alder.ok("schedule", "show")
 
 
-@racy_issue("270: the ledger names an order before any member has its new long tables")
 def test_an_order_outlasts_a_disk_that_is_lost_while_its_long_tables_change(
     consortium: Consortium,
 ) -> None:
     done = lose_the_disk_beside_new_tables(consortium)
-    expect(done.returncode == 0, done.stderr)
+    assert done.returncode == 0, done.stderr
+    assert stands(consortium.nodes[0], 2)
 
 
 @pytest.mark.parametrize("release", [OWN, NEXT], ids=["to-this-release", "to-the-next"])

@@ -56,6 +56,9 @@ impl Ledger {
                 self.admit_decision(bank, &subject, decision)?;
                 self.decisions.row_mut(bank).put(subject.clone(), decision);
                 self.enact(roster, author, &subject);
+                if let Subject::Order(prefix) = &subject {
+                    self.deposits.follow(&self.decisions, bank, prefix);
+                }
                 self.follow_series(roster, &subject, decision.value);
                 let open = self.all_sessions().map(|session| &session.terms);
                 let busy = BTreeSet::from_iter(

@@ -81,7 +81,9 @@ impl Tasks {
         self.records.fetch(cx);
         self.keeping.advance(cx, &self.desk, &self.proposals, &self.results);
         self.desk.room.left_out = self.keeping.charge_left_out(cx.ledger);
-        let awaits_record = |cx: &Cx, vote: &_| self.records.holds_back(cx, vote);
+        let awaits_record = |cx: &Cx, vote: &_| {
+            self.records.holds_back(cx, vote) || self.editor.holds_back(cx, vote)
+        };
         self.desk.advance(cx, &mut self.proposals, &mut self.results, awaits_record);
         for session in cx.awake() {
             if self.may_work_on(session) {

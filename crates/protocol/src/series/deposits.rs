@@ -5,6 +5,9 @@
 //! within its room. Members keep that document for as long as the order names it, and say so in the log. Once a quorum
 //! has, it is *secure*: no party that starts later is caught up without it.
 //!
+//! A bank deposits the tables of its next order while the last one stands, and replaces that only once members have
+//! them. So a lost disk never leaves the ledger naming an order that nobody can put together.
+//!
 //! Deposits outlast rosters, so they know banks by their names.
 
 use super::state::Order;
@@ -42,8 +45,18 @@ pub struct Deposit {
     pub(super) owners: BTreeSet<String>,
     /// The members that have saved it, and found it of that length.
     pub holders: BTreeSet<String>,
+    /// The members that have had no room for it.
+    pub(super) decliners: BTreeSet<String>,
     /// Whether a quorum has saved it, and every roster since has kept an honest holder.
     pub is_secure: bool,
+}
+
+impl Deposit {
+    /// Whether a quorum has saved it or has no room for it. Liars can neither hold that up, nor bring it about before
+    /// more than t honest members that have room have saved it.
+    pub(super) fn is_answered(&self, committee: Committee) -> bool {
+        self.is_secure || self.holders.union(&self.decliners).count() >= committee.quorum()
+    }
 }
 
 impl Order {
@@ -54,11 +67,11 @@ impl Order {
 }
 
 impl Decisions {
-    /// The digest of the tables of a bank's order, long or not.
-    fn tables_of(&self, bank: &str, prefix: &str) -> Option<Digest> {
+    /// A bank's order, unless it has ended.
+    pub(super) fn order_of(&self, bank: &str, prefix: &str) -> Option<Order> {
         let decision = self.get(bank, &Subject::Order(prefix.to_owned()))?;
         match decision.value {
-            Value::Order(order) if !decision.ended => order.deposit(),
+            Value::Order(order) if !decision.ended => Some(order),
             _ => None,
         }
     }
@@ -90,7 +103,7 @@ impl Deposits {
         MAX_DEPOSITED.saturating_sub(others.map(|deposit| deposit.len).sum())
     }
 
-    /// Why a bank's word on its tables would not count.
+    /// Why a bank's word on the tables of its order, or of its next, would not count.
     pub(super) fn admit(
         &self,
         decisions: &Decisions,
@@ -98,7 +111,7 @@ impl Deposits {
         (digest, len): (Digest, usize),
     ) -> Result<(), Rejected> {
         Rejected::Malformed.unless((MIN_DEPOSIT..=MAX_TABLES).contains(&len))?;
-        Rejected::WrongPhase.unless(decisions.tables_of(bank, prefix) == Some(digest))?;
+        Rejected::WrongPhase.unless(decisions.order_of(bank, prefix).is_some())?;
         Rejected::Repeated.unless(self.of(bank, prefix, digest).is_none())?;
         Rejected::Full.unless(len <= self.room(bank, prefix))
     }
@@ -110,6 +123,8 @@ impl Deposits {
         (digest, len): (Digest, usize),
     ) -> Result<(), Rejected> {
         self.admit(decisions, (bank, prefix), (digest, len))?;
+        // It has only one next order.
+        self.follow(decisions, bank, prefix);
         let is_alike = |it: &Deposit| (&*it.prefix, it.digest, it.len) == (prefix, digest, len);
         let alike = self.all.iter().find_map(|(number, it)| is_alike(it).then_some(*number));
         self.count += u64::from(alike.is_none());
@@ -130,6 +145,11 @@ impl Deposits {
         Ok(())
     }
 
+    pub(super) fn note_decliner(&mut self, bank: &str, number: u64) -> Result<(), Rejected> {
+        let deposit = Arc::make_mut(self.all.get_mut(&number).ok_or(Rejected::WrongPhase)?);
+        Rejected::Repeated.unless(deposit.decliners.insert(bank.to_owned()))
+    }
+
     /// Takes back a holder's word. A secure deposit keeps its holders, since they can all fetch it again.
     pub(super) fn drop_holder(&mut self, bank: &str, number: u64) -> Result<(), Rejected> {
         let deposit = self.all.get_mut(&number).filter(|it| !it.is_secure);
@@ -145,6 +165,7 @@ impl Deposits {
         for deposit in self.all.values_mut().map(Arc::make_mut) {
             deposit.owners.retain(|bank| members.contains(bank));
             deposit.holders.retain(|bank| members.contains(bank));
+            deposit.decliners.clear();
             deposit.is_secure &= deposit.holders.len() > self.t;
             // Those who have said so already do not say it again.
             deposit.is_secure |= deposit.holders.len() >= roster.committee().quorum();
@@ -153,11 +174,13 @@ impl Deposits {
         self.t = roster.committee().t();
     }
 
-    /// Drops the owners whose orders of this prefix no longer name their deposits.
-    pub(super) fn follow(&mut self, decisions: &Decisions, prefix: &str) {
-        for deposit in self.all.values_mut().filter(|deposit| deposit.prefix == prefix) {
-            let Deposit { digest, owners, .. } = Arc::make_mut(deposit);
-            owners.retain(|bank| decisions.tables_of(bank, prefix) == Some(*digest));
+    /// Takes a bank off the deposits of this prefix that its order does not name.
+    pub(crate) fn follow(&mut self, decisions: &Decisions, bank: &str, prefix: &str) {
+        let named = decisions.order_of(bank, prefix).and_then(|order| order.deposit());
+        for deposit in self.all.values_mut() {
+            if deposit.prefix == prefix && Some(deposit.digest) != named {
+                Arc::make_mut(deposit).owners.remove(bank);
+            }
         }
         self.all.retain(|_, deposit| !deposit.owners.is_empty());
     }

@@ -157,7 +157,7 @@ impl From<Deposits> for deposits::Deposits {
 
 impl From<Deposit> for deposits::Deposit {
     fn from(Deposit { prefix, digest, len, owners, holders, is_secure }: Deposit) -> Self {
-        Self { prefix, digest, len, owners, holders, is_secure }
+        Self { prefix, digest, len, owners, holders, decliners: BTreeSet::new(), is_secure }
     }
 }
 

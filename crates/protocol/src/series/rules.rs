@@ -42,10 +42,12 @@ pub enum Vote {
     Refuse(String, [Digest; 2]),
     /// The author has saved the [deposit](super::Deposits) of this number.
     HoldsDeposit(u64),
-    /// The tables of the author's order have this digest and length, and members are to keep them.
+    /// The tables of the author's order, or of its next, have this digest and length, and members are to keep them.
     Deposit(Digest, usize),
     /// The author has lost the deposit of this number, and takes its word back unless that is secure already.
     LostDeposit(u64),
+    /// The author has no room for the deposit of this number.
+    DeclinesDeposit(u64),
 }
 
 impl Decisions {
@@ -186,6 +188,7 @@ impl Ledger {
                 return self.deposits.note_holder((bank, committee), number);
             }
             Vote::LostDeposit(number) => return self.deposits.drop_holder(bank, number),
+            Vote::DeclinesDeposit(number) => return self.deposits.note_decliner(bank, number),
             _ => {}
         }
         let series = Arc::make_mut(self.series.get_mut(prefix).ok_or(Rejected::WrongPhase)?);
@@ -225,7 +228,10 @@ impl Ledger {
                 Rejected::WrongPhase.unless(!self.names.contains(&name))?;
                 series.refuse(bank, &name, tables)?;
             }
-            Vote::HoldsDeposit(_) | Vote::Deposit(..) | Vote::LostDeposit(_) => {
+            Vote::HoldsDeposit(_)
+            | Vote::Deposit(..)
+            | Vote::LostDeposit(_)
+            | Vote::DeclinesDeposit(_) => {
                 unreachable!("it is no vote on a series in force")
             }
         }
@@ -252,7 +258,6 @@ impl Ledger {
     }
 
     fn follow_orders(&mut self, roster: &Roster, prefix: &str) {
-        self.deposits.follow(&self.decisions, prefix);
         let (decisions, committee) = (&self.decisions, roster.committee());
         if decisions.orders(prefix).next().is_none() {
             self.series.remove(prefix);

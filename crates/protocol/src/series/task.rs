@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Headroom, Ledger, MAX_DOCUMENT, MAX_TABLES, MIN_DEPOSIT, Request, Resources,
     context::{chores::ChoreResult, cx::Cx, pursuit::Pursuit, waits::Wait},
-    decisions::{Subject, Value},
+    decisions::{self, Subject, Value},
     member::spare::Spare,
 };
 use bytes::Bytes;
@@ -252,11 +252,29 @@ impl Editor {
         self.lengths.get(&digest).copied().filter(|_| self.stored.contains(&digest))
     }
 
-    /// The long tables of this bank's orders. It tells the ledger their lengths.
+    /// Whether a vote would replace an order by one whose long tables members have yet to save. A lost disk would then
+    /// take both. Tables that the ledger has no room for are not waited for.
+    pub fn holds_back(&self, cx: &Cx, vote: &decisions::Vote) -> bool {
+        let decisions::Vote::Decide(Subject::Order(prefix), new) = vote else { return false };
+        let (Value::Order(order), false) = (new.value, new.ended) else { return false };
+        let (Ledger { decisions, deposits, .. }, bank) =
+            (cx.ledger, &*cx.identity.roster.cards()[cx.me].name);
+        let is_new = |digest: &Digest| {
+            decisions.order_of(bank, prefix).is_some_and(|old| old.deposit() != Some(*digest))
+        };
+        let Some(digest) = order.deposit().filter(is_new) else { return false };
+        if let Some(deposit) = deposits.of(bank, prefix, digest) {
+            return !deposit.is_answered(cx.committee);
+        }
+        let is_admitted = |len| deposits.admit(decisions, (bank, prefix), (digest, len)).is_ok();
+        self.stored.contains(&digest) && self.lengths.get(&digest).copied().is_none_or(is_admitted)
+    }
+
+    /// The long tables of this bank's newest orders. It tells the ledger their lengths.
     fn own_deposits(&mut self, cx: &mut Cx) -> Vec<Digest> {
         let (ledger, bank) = (cx.ledger, &cx.identity.roster.cards()[cx.me].name);
         let mut kept = Vec::new();
-        for (subject, decision) in ledger.decisions.of(bank).iter().filter(|(_, it)| !it.ended) {
+        for (subject, decision) in cx.decisions().all().filter(|(_, it)| !it.ended) {
             if let (Subject::Order(prefix), Value::Order(order)) = (subject, decision.value)
                 && let Some(digest) = order.deposit()
                 && ledger.deposits.of(bank, prefix, digest).is_none()
@@ -303,8 +321,15 @@ impl Editor {
                 cx.vote(crate::Vote::Series(deposit.prefix.clone(), Vote::LostDeposit(number)));
             }
             awaited_bytes += if is_awaited && len.is_none() { deposit.len } else { 0 };
+            let is_beyond = is_too_long || beyond.contains(&number);
+            let lacks_room = is_beyond || deposit.len as u64 > cx.links.vacancy.free;
+            let is_asked = !deposit.is_answered(cx.committee) && !deposit.decliners.contains(bank);
+            if len.is_none() && lacks_room && is_asked && owes_word {
+                let vote = Vote::DeclinesDeposit(number);
+                cx.vote(crate::Vote::Series(deposit.prefix.clone(), vote));
+            }
             match len {
-                None if is_too_long || beyond.contains(&number) => {
+                None if is_beyond => {
                     self.deposit_pursuits.remove(&number);
                     if self.told.insert(number) {
                         let cause = if is_too_long { TOO_LONG } else { BEYOND_SHARE };

@@ -437,3 +437,65 @@ fn liars_that_keep_parking_answers_do_not_end_a_slow_honest_search_again_and_aga
     };
     assert!((0..20_000).any(is_whole));
 }
+
+/// Bank 0, whose secure order is to give way to one with other long tables. Gives the vote for that.
+fn replacing() -> (Rig, Station, Editor, crate::decisions::Vote) {
+    let mut rig = secured();
+    let document = order_long(&mut rig, 0..0, "b").1;
+    let (subject, revision, value) = (Subject::Order(PREFIX.into()), rig.revision, rig.value(None));
+    let (mut station, mut editor) = started(&rig, 0);
+    station.bare_turn(&rig.bench, |cx| {
+        editor.command(cx, Command::Keep(document));
+        cx.decide(crate::decisions::Command::Start(subject.clone(), revision, value)).unwrap();
+    });
+    (
+        rig,
+        station,
+        editor,
+        crate::decisions::Vote::Decide(subject, Decision::start(revision, value)),
+    )
+}
+
+#[test]
+fn an_order_is_replaced_only_once_a_quorum_has_saved_its_new_tables_or_has_no_room() {
+    for answer in [Vote::HoldsDeposit(2), Vote::DeclinesDeposit(2)] {
+        let (mut rig, mut station, mut editor, vote) = replacing();
+        // It states their length, and then that it holds them.
+        for _ in 0..2 {
+            assert!(station.bare_turn(&rig.bench, |cx| editor.holds_back(cx, &vote)));
+            turn(&mut station, &rig, &mut editor);
+            station.order(&mut rig.bench);
+        }
+        assert_eq!(rig.cast(5..7, answer), []);
+        for (holder, is_held) in [(1, true), (2, false)] {
+            assert_eq!(rig.cast(holder..holder + 1, Vote::HoldsDeposit(2)), []);
+            assert_eq!(station.bare_turn(&rig.bench, |cx| editor.holds_back(cx, &vote)), is_held);
+            assert!(rig.bench.ledger.deposits.all.keys().eq(&[1, 2]));
+        }
+        assert_eq!(rig.bench.commit([(0, vote.into())]), []);
+        assert!(rig.bench.ledger.deposits.all.keys().eq(&[2]));
+    }
+}
+
+#[test]
+fn a_bank_deposits_the_tables_of_one_next_order_whatever_others_order() {
+    let mut rig = secured();
+    for tables in [1, 2] {
+        assert_eq!(rig.cast(0..1, Vote::Deposit(Digest([tables; 32]), MIN_DEPOSIT)), []);
+    }
+    rig.order(1..3, None);
+    assert!(rig.bench.ledger.deposits.all.keys().eq(&[1, 3]));
+}
+
+#[test]
+fn a_member_without_room_for_a_deposit_says_so() {
+    let mut rig = Rig::new(terms(Disclosure::Groups, ""));
+    let digest = order_long(&mut rig, 0..1, "a").0;
+    assert_eq!(rig.cast(0..1, Vote::Deposit(digest, 200 << 20)), []);
+    let (mut station, mut editor) = started(&rig, 6);
+    assert!(station.io.votes.is_empty());
+    let small = crate::Resources { host_disk: Some(800 << 20), ..Default::default() };
+    station.bare_turn(&rig.bench, |cx| editor.advance(cx, &small, 0));
+    station.order(&mut rig.bench);
+    assert_eq!(rig.bench.ledger.deposits.all[&1].decliners, ["bank-006".into()].into());
+}
