@@ -4,6 +4,7 @@ import pytest
 from consortium import CATALOGUE, Consortium, Node, each, soon, start
 from expected import expect, known_issue
 from steps import DAY, everyone, program, rows, warnings
+from test_recovery import wipe
 from test_series_terms import CUTOFF, FLOOR, TONIGHT, Series, is_open, large, scheduled, series
 
 import tidewater
@@ -105,7 +106,6 @@ def test_a_holiday_that_has_passed_stays_one_under_a_list_that_lacks_it(series: 
     expect(after["missing"] is None, "the past holiday counts as a missing night")
 
 
-@known_issue("301: an order with a new cut-off forgets the nights that were missed")
 def test_a_query_reads_no_older_night_in_place_of_one_that_was_missed_under_another_cutoff(
     series: Series,
 ) -> None:
@@ -117,7 +117,33 @@ def test_a_query_reads_no_older_night_in_place_of_one_that_was_missed_under_anot
     query = [*program(consortium, LAST), "--read-last", 1, "--of", "n", "--yes"]
     everyone(series.nodes, "approve", "q", *query)
     nets = {row["net"] for row in rows(series.alder, "q", "out")}
-    expect(nets == {None}, "the query has the figures of an older night")
+    assert nets == {None}
+
+
+@pytest.mark.parametrize("fault", ["cleared", "restored", "down"])
+def test_banks_with_different_pasts_agree_on_a_night_that_was_missed(
+    series: Series, fault: str
+) -> None:
+    """Birch is dead at the end, so the query needs the very same terms from the other three."""
+    consortium, (alder, birch, cedar, dogwood) = series.consortium, series.nodes
+    series.order(*consortium.clearing, *KEEPING)
+    run_night(series, 0, series.nodes)
+    change = [*consortium.clearing, *KEEPING]
+    if fault == "down":
+        dogwood.kill()
+    up = series.nodes[: 3 if fault == "down" else 4]
+    series.clock.set(CUTOFF + DAY + 1800, up)
+    if fault == "cleared":
+        everyone([cedar, dogwood], "schedule", "clear", "n")
+    series.order(*change, cutoff=CUTOFF - 1800, nodes=up)
+    if fault == "restored":
+        wipe(dogwood)
+    elif fault == "down":
+        start([dogwood])
+    birch.kill()
+    query = [*program(consortium, LAST), "--read-last", 1, "--of", "n", "--yes"]
+    everyone([alder, cedar, dogwood], "approve", "q", *query)
+    assert {row["net"] for row in rows(alder, "q", "out")} == {None}
 
 
 def test_a_series_does_not_wait_for_a_night_that_nobody_has_filed_for(

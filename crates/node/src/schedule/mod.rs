@@ -24,7 +24,7 @@ pub(crate) use consent::{check_book, check_night};
 pub(crate) use host::{OrderFeed, audit};
 pub(crate) use inherited::as_night;
 pub(crate) use lookalikes::check_groups;
-pub(crate) use orders::{save, set};
+pub(crate) use orders::{save, set, tell_of_missed};
 pub(crate) use request::{JobSource, read_order};
 pub(crate) use resolved::changed;
 pub(crate) use sources::{build, job_of, next_night, register, standing_terms, tables};

@@ -14,7 +14,7 @@ use tidewater_base::Digest;
 use tidewater_protocol::{
     Phase, SessionStatus,
     decisions::{Command, Decision, Subject},
-    orders::{Orders, date_in},
+    orders::{OrderView, Orders, date_in},
 };
 
 /// The longest between two tries of an order that the ledger has yet to take.
@@ -172,12 +172,32 @@ async fn post(
     let (order, command) = blocking(move || make(&view)).await?;
     authorization::exercise().await?;
     save(hub, order.clone()).await?;
+    tell_of_missed(hub, &order.timetable.prefix).await;
     let answer = hub.decide(command, Duration::ZERO).await;
     let view = hub.view();
     if answer.is_err() && view.is_outdated(&order) && view.service.is_some() {
         erase(hub, order.digest).await?;
     }
     answer.map(|()| order)
+}
+
+/// Tells the ledger of the nights that an order has missed, before that is replaced or ended. The engine may not have
+/// come to it yet, as just after an outage.
+pub(crate) async fn tell_of_missed(hub: &Hub, prefix: &str) {
+    let view = hub.view();
+    let words = {
+        let now_s = super::clocks::common_unix_ms(&view) / 1000;
+        let orders = OrderView { now_s, ..view.order_view() };
+        orders.given().get(prefix).map(|order| orders.words_on_missed(order))
+    };
+    let Some((words, service)) = words.zip(view.service.clone()) else { return };
+    // Apart from the request, whose line in the audit log must not say that it took effect.
+    let tell = async move {
+        for word in words {
+            drop(service.command(word.into()).await);
+        }
+    };
+    drop(tokio::spawn(tell).await);
 }
 
 /// Puts a document on this disk, which by itself orders nothing.

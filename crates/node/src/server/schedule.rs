@@ -307,6 +307,7 @@ pub(super) async fn clear_schedule(
         }
     };
     authorization::describe(format_args!("the order for {prefix}"));
+    schedule::tell_of_missed(&hub, &prefix).await;
     // An order may be on its way to this node, so even a prefix that has none is ended.
     hub.decide(Command::end(Subject::Order(prefix.clone()), meant.revision()?), wait.duration()?)
         .await?;

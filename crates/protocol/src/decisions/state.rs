@@ -32,6 +32,8 @@ pub enum Subject {
     /// Without a publisher it is by that of the bank's order, whose approval the node has refused
     /// for now, or by nothing if that has made way.
     Due(String),
+    /// The word that an order's night has not opened by its cut-off, whose time is its revision.
+    Missed(String),
 }
 
 /// The name of the token in a folder's file of that name.
@@ -115,6 +117,7 @@ impl Subject {
             | Self::Abandonment(name)
             | Self::Forget(name)
             | Self::Due(name)
+            | Self::Missed(name)
             | Self::Book(name) => Some(name),
             Self::Roster | Self::Order(_) | Self::Token(_) | Self::Staging => None,
         }
@@ -158,6 +161,7 @@ impl fmt::Display for Subject {
             Self::Forget(name) => write!(f, "vote to forget {name:?}"),
             Self::Book(name) => write!(f, "book for {name:?}"),
             Self::Due(name) => write!(f, "word that {name:?} is due"),
+            Self::Missed(name) => write!(f, "word that {name:?} was missed"),
             Self::Roster => write!(f, "approval of the next roster or release"),
             Self::Staging => write!(f, "staging of a release"),
             Self::Order(prefix) => write!(f, "standing order for {prefix:?}"),

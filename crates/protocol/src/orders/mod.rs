@@ -5,8 +5,9 @@
 //! what is approved, so a restart, a lost disk and a change of roster need no code here.
 //!
 //! `task` goes through the orders in rounds, `due` says which nights need the bank's word, and `night` attends to
-//! one of them. `sources` gives a night its job, and `reads` the kept nights that it reads. `view` has what the
-//! node's API asks too. What only a node can do reaches the task through an [`OrderHost`].
+//! one of them. `sources` gives a night its job, and `reads` the kept nights that it reads. `missed` tells the ledger of
+//! nights that never opened. `view` has what the node's API asks too. What only a node can do reaches the task through
+//! an [`OrderHost`].
 
 mod api;
 mod calendar;
@@ -14,6 +15,7 @@ mod due;
 mod earlier;
 mod late;
 mod memo;
+mod missed;
 mod names;
 mod newest;
 mod night;

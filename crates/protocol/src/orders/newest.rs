@@ -1,9 +1,10 @@
 //! The nights that `--read-last` means: the newest of a series before the reading session.
 //!
 //! A night that is forgotten keeps its place, and so does one that is still to open, since an older one would
-//! otherwise pass for it. The ledger knows most of these nights. The bank's own order adds those that are due and
-//! that no bank has approved yet, and its results add those whose names the ledger has only as digests. Banks
-//! can differ in both, so a night that only these know of is never read: its place is missing.
+//! otherwise pass for it. The ledger knows most of these nights, among them the [missed](super::missed) ones. The bank's
+//! own order adds those that are due and that the ledger has yet to hear of, and its results add those whose names the
+//! ledger has only as digests. Banks can differ in both, so a night that only these know of is never read: its place
+//! is missing.
 
 use super::{
     calendar::PlannedNight,
@@ -32,18 +33,25 @@ pub(super) fn newest(view: &OrderView, reader: &Proposal, last: &Last) -> Vec<St
 }
 
 /// The nights that this bank's order has had or will have before this time, but for those that a quorum has cancelled.
-/// The ledger knows none that is not due yet, that awaits its tables, or that an outage kept every bank from approving.
-///
-/// Fewer votes to cancel can keep a night from opening too, but one bank that changes its mind then lets it run.
 pub(super) fn scheduled(view: &OrderView, prefix: &str, before_s: u64) -> Vec<PlannedNight> {
     // One whose change is on its way counts too, or a reader would not wait in that moment.
-    let order = view.given().remove(prefix);
-    let Some((order, identity)) = order.zip(view.identity) else { return Vec::new() };
+    let Some(order) = view.given().remove(prefix) else { return Vec::new() };
     let since_s = (order.since_unix_ms / 1000).max(before_s.saturating_sub(LOOK_BACK_S));
-    let mut nights = order.calendar.due_between(since_s, before_s);
+    uncancelled(view, order.calendar.due_between(since_s, before_s), before_s)
+}
+
+/// Those of these nights that have earlier cut-offs, and that no quorum has cancelled.
+///
+/// Fewer votes to cancel can keep a night from opening too, but one bank that changes its mind then lets it run.
+fn uncancelled(
+    view: &OrderView,
+    mut nights: Vec<PlannedNight>,
+    before_s: u64,
+) -> Vec<PlannedNight> {
+    let quorum = view.identity.map_or(0, |identity| identity.committee().quorum());
     nights.retain(|night| {
         night.cutoff_unix_s < before_s
-            && view.status.series.decisions.refusers(&night.name) < identity.committee().quorum()
+            && view.status.series.decisions.refusers(&night.name) < quorum
     });
     nights
 }
@@ -58,6 +66,7 @@ struct Candidates<'a> {
     before_s: u64,
     /// The most members that may be faulty.
     t: usize,
+    /// The nights that the ledger has as missed, and then those of the bank's own order.
     scheduled: Vec<PlannedNight>,
     /// The names of this node's results, in the order of their seals.
     sealed: Vec<&'a String>,
@@ -67,8 +76,9 @@ impl<'a> Candidates<'a> {
     fn new(view: &'a OrderView<'a>, reader: &'a Proposal, series: &'a str) -> Self {
         let t = view.identity.map_or(0, |identity| identity.committee().t());
         let before_s = cutoff_unix_s(reader.cutoff).unwrap_or(view.now_s + 1);
-        let (scheduled, sealed) = (scheduled(view, series, before_s), view.results.by_seal());
-        Self { view, reader, series, before_s, t, scheduled, sealed }
+        let missed = uncancelled(view, view.status.series.decisions.missed(series, t), before_s);
+        let scheduled = [missed, scheduled(view, series, before_s)].concat();
+        Self { view, reader, series, before_s, t, scheduled, sealed: view.results.by_seal() }
     }
 
     /// One place for each night, oldest first. A night that never opened loses its place once a later one has. One
@@ -91,7 +101,7 @@ impl<'a> Candidates<'a> {
         self.earlier_among(used.chain(status.kept.iter().map(|night| &night.name)))
     }
 
-    /// The timed nights that more than t banks stand behind, and those that are due by this bank's order.
+    /// The timed nights that more than t banks stand behind, and those that are missed or due.
     fn to_come(&self) -> BTreeSet<&String> {
         let expected = self.view.status.series.decisions.expected(self.t);
         let expected = expected.filter(|name| self.cutoff(name).and_then(cutoff_unix_s).is_some());

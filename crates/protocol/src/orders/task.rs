@@ -185,6 +185,11 @@ impl Attendance {
             round.remarks.extend(objection.map(|cause| (next.name, Remark::error(cause))));
             return Ok(());
         }
+        for word in view.words_on_missed(&order) {
+            // A word that is refused is said again in the next round.
+            drop(turn.command(word));
+        }
+        check_status(turn)?;
         for due in due_nights(turn.cx, view, &order) {
             let key = (order.digest(), due.name.clone());
             if !round.attended.contains(&key) {
