@@ -4,7 +4,7 @@ import pytest
 from consortium import CATALOGUE, Consortium, Node, each, soon, start
 from expected import expect, known_issue
 from steps import DAY, everyone, program, rows, warnings
-from test_recovery import wipe
+from test_recovery import recover, wipe
 from test_series_terms import CUTOFF, FLOOR, TONIGHT, Series, is_open, large, scheduled, series
 
 import tidewater
@@ -87,7 +87,6 @@ def test_so_is_a_bank_that_was_down_for_two_nights(series: Series) -> None:
     expect(warns_after_an_absence(series, 2), "the first night has no warning")
 
 
-@known_issue("302: the ledger keeps only the present list of holidays")
 def test_a_holiday_that_has_passed_stays_one_under_a_list_that_lacks_it(series: Series) -> None:
     write = series.consortium.write
     series.follow(*series.consortium.clearing, "--allow", "limits,holidays")
@@ -103,7 +102,15 @@ def test_a_holiday_that_has_passed_stays_one_under_a_list_that_lacks_it(series: 
     after = scheduled(series.alder)
     # The holiday that had yet to come is withdrawn.
     assert after["name"] == "n-2030-01-02"
-    expect(after["missing"] is None, "the past holiday counts as a missing night")
+    assert after["missing"] is None
+    # A bank that never saw the first list knows as much.
+    wipe(dogwood := series.nodes[3])
+    recover(dogwood)
+    assert scheduled(dogwood)["missing"] is None
+    # This is confirmed behind each bank's word on the withdrawn holiday, whose night can be missed.
+    everyone(series.nodes, "token", "new", "marker", "--allow", "read")
+    series.clock.set(CUTOFF + DAY + 60, series.nodes)
+    assert scheduled(series.alder)["missing"]["name"] == "n-2030-01-02"
 
 
 def test_a_query_reads_no_older_night_in_place_of_one_that_was_missed_under_another_cutoff(

@@ -73,11 +73,10 @@ impl NodeView {
 
     /// An order with its series' holidays on its calendar.
     pub fn with_holidays(&self, order: &Arc<Standing>) -> Arc<Standing> {
-        match self.followed(order).map(|series| series.holidays()).filter(|it| !it.is_empty()) {
-            Some(published_holidays) => {
-                Standing { published_holidays, ..Standing::clone(order) }.into()
-            }
-            None => order.clone(),
+        let published_holidays = self.order_view().published_holidays(&order.for_engine());
+        match published_holidays.is_empty() {
+            true => order.clone(),
+            false => Standing { published_holidays, ..Standing::clone(order) }.into(),
         }
     }
 

@@ -79,6 +79,13 @@ impl Calendar {
         (date, self.is_listed(date), self.on(date).into_values().collect())
     }
 
+    /// The first date whose last cut-off is after this moment, were that no holiday.
+    pub(super) fn first_day_to_come(&self, unix_s: u64) -> Date {
+        let (today, ..) = self.today(unix_s);
+        let has_passed = self.on(today).keys().all(|cutoff_s| *cutoff_s <= unix_s);
+        today.saturating_add(i32::from(has_passed).days())
+    }
+
     /// The first second of the day before this moment's, of its own and of the next, each with that of the
     /// day after.
     pub fn days_around(&self, unix_s: u64) -> Vec<(u64, u64)> {

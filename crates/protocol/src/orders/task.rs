@@ -185,6 +185,9 @@ impl Attendance {
             round.remarks.extend(objection.map(|cause| (next.name, Remark::error(cause))));
             return Ok(());
         }
+        if let Some(word) = view.word_on_holidays(&order) {
+            turn.cx.vote(crate::Vote::Series(order.prefix().into(), word));
+        }
         for word in view.words_on_missed(&order) {
             // A word that is refused is said again in the next round.
             drop(turn.command(word));

@@ -7,9 +7,9 @@ use super::{api::Orders, order::StandingOrder};
 use crate::{
     Status, Usage,
     decisions::{Decision, Subject},
-    series::{Day, Series, Signer},
+    series::{self, Day, Series, Signer},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Identity, Revision};
 
 /// The results that a bank has, of this roster and of earlier ones.
@@ -94,12 +94,24 @@ impl<'a> OrderView<'a> {
         );
         shown.sort_by_key(|order| (self.is_newest(order), order.set_unix_ms));
         let with_holidays = |order: &StandingOrder| {
-            let published = self.followed(order).map(Series::holidays).unwrap_or_default();
+            let published = self.published_holidays(order);
             let mut order = order.clone();
             order.calendar.holidays.extend(published.into_iter().map(Day::date));
             (order.prefix().to_owned(), order)
         };
         shown.into_iter().map(|order| with_holidays(order)).collect()
+    }
+
+    /// The holidays that an order has from its series.
+    pub fn published_holidays(&self, order: &StandingOrder) -> BTreeSet<Day> {
+        let on = |series: &Series| series.holidays_on(order.calendar.first_day_to_come(self.now_s));
+        self.followed(order).map(on).unwrap_or_default()
+    }
+
+    /// The bank's word on the holidays that its series has withdrawn before they passed, if the ledger lacks that.
+    pub(super) fn word_on_holidays(&self, order: &StandingOrder) -> Option<series::Vote> {
+        let date = order.calendar.first_day_to_come(self.now_s);
+        self.series(order.prefix())?.first_withdrawn(self.bank()?, date).map(series::Vote::ToCome)
     }
 
     /// The series of a prefix, if the ledger has one.

@@ -18,6 +18,7 @@ mod check;
 mod day;
 mod deposits;
 mod documents;
+mod holidays;
 mod nights;
 mod publishing;
 pub(crate) mod released;

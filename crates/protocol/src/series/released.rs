@@ -141,6 +141,7 @@ impl From<Series> for today::Series {
             version: old.version.map(Into::into),
             former: old.former.map(Into::into),
             granted: old.granted.into_iter().map(Day).collect(),
+            unlisted: BTreeMap::new(),
             checks: checks.collect(),
             nights: old.nights.into_iter().map(Into::into).collect(),
             last: old.last.map(Into::into),

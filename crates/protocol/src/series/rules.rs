@@ -48,6 +48,8 @@ pub enum Vote {
     LostDeposit(u64),
     /// The author has no room for the deposit of this number.
     DeclinesDeposit(u64),
+    /// This day is still to come, so no holiday that has left the list from then on has passed.
+    ToCome(Day),
 }
 
 impl Decisions {
@@ -89,8 +91,8 @@ impl Series {
         self.spend(decisions, prefix, |order| order.terms != terms);
         let carried = self.carried_to(terms, decisions, prefix, t);
         self.raise_floor();
-        let Self { floors, spent, had_quorum, last, .. } = self;
-        let mut new = Self { terms, floors, spent, had_quorum, last, ..Self::default() };
+        let Self { floors, spent, had_quorum, last, unlisted, .. } = self;
+        let mut new = Self { terms, floors, spent, had_quorum, last, unlisted, ..Self::default() };
         if terms.publisher.is_some() {
             (new.reviewed, new.carried) = (self.reviewed, carried);
         }
@@ -192,7 +194,7 @@ impl Ledger {
             _ => {}
         }
         let series = Arc::make_mut(self.series.get_mut(prefix).ok_or(Rejected::WrongPhase)?);
-        let had_version = series.in_force().is_some();
+        let (had_version, holidays) = (series.in_force().is_some(), series.holidays());
         match vote {
             Vote::Publish(signed) => {
                 series.admit(roster, prefix, &signed)?;
@@ -228,6 +230,7 @@ impl Ledger {
                 Rejected::WrongPhase.unless(!self.names.contains(&name))?;
                 series.refuse(bank, &name, tables)?;
             }
+            Vote::ToCome(day) => series.note_to_come(bank, day, committee.t())?,
             Vote::HoldsDeposit(_)
             | Vote::Deposit(..)
             | Vote::LostDeposit(_)
@@ -235,6 +238,7 @@ impl Ledger {
                 unreachable!("it is no vote on a series in force")
             }
         }
+        series.follow_holidays(holidays);
         series.mend_nights(committee.t(), |name| !self.names.contains(name));
         // Banks may have called a night when these terms were in force before.
         if !had_version && series.in_force().is_some() {
@@ -262,6 +266,7 @@ impl Ledger {
         if decisions.orders(prefix).next().is_none() {
             self.series.remove(prefix);
         }
+        let holidays = self.series.get(prefix).map(|it| it.holidays()).unwrap_or_default();
         let agreed = common(decisions.orders(prefix).map(|it| it.2.terms), committee.quorum());
         if let Some(terms) = agreed.filter(|_| agreed != self.series.get(prefix).map(|it| it.terms))
         {
@@ -280,6 +285,7 @@ impl Ledger {
             }
         }
         series.settle_reviews(decisions, prefix, committee.t());
+        series.follow_holidays(holidays);
     }
 
     /// Drops the words of the banks that have left, and counts the others' by this roster's thresholds.
@@ -289,6 +295,7 @@ impl Ledger {
             series.checks.clear();
             series.spent.retain(|bank, _| is_member(bank));
             series.had_quorum.retain(|bank, _| is_member(bank));
+            series.unlisted.values_mut().for_each(BTreeSet::clear);
             series.nights.iter_mut().for_each(|night| night.refusers.clear());
             for listed in &mut series.publications {
                 listed.carriers.retain(is_member);

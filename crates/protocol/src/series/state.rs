@@ -157,6 +157,8 @@ pub struct Series {
     pub(super) former: Option<Publication>,
     /// The holidays that the publisher's word alone has given. They count against its limit for a year.
     pub granted: BTreeSet<Day>,
+    /// The days that were [holidays](super::holidays), each with the banks that say that it has yet to pass.
+    pub(super) unlisted: BTreeMap<Day, BTreeSet<String>>,
     /// Each bank's last check.
     pub(super) checks: BTreeMap<String, Check>,
     /// The last nights that t+1 banks have called due, oldest first.
@@ -259,12 +261,6 @@ impl Series {
     /// The night of this name, if its version is fixed.
     pub fn night(&self, name: &str) -> Option<&Fixed> {
         self.nights.iter().find(|night| night.name == name)
-    }
-
-    /// The holidays of the version in force. They stay while new terms have none.
-    pub fn holidays(&self) -> BTreeSet<Day> {
-        let reviewed = self.version.as_ref().map(|it| &it.reviewed).or(self.reviewed.as_ref());
-        reviewed.map(|it| &it.holidays | &self.granted).unwrap_or_default()
     }
 
     /// Whether a review or a publication has yet to come into force.

@@ -595,3 +595,23 @@ fn a_flood_of_large_publications_takes_a_bounded_part_of_a_members_disk() {
     let newest = &digests[digests.len() - task::MAX_LISTED_BYTES / largest.len()..];
     assert_eq!(DOCUMENTS.keys(&mut station.disk), [&digests[..1], newest].concat());
 }
+
+#[test]
+fn a_holiday_that_leaves_the_list_stays_unless_an_honest_bank_says_that_it_is_to_come() {
+    let [first, second, later] =
+        ["2030-01-01", "2030-01-02", "2030-04-19"].map(|it| it.parse::<Day>().unwrap());
+    let mut rig = Rig::usual("holidays");
+    for holidays in [&["2030-01-01", "2030-01-02"][..], &[]] {
+        let publication = rig.publish(&tables(USUAL, 0), holidays);
+        rig.review(0..3, &publication);
+        rig.check().unwrap();
+    }
+    assert_eq!(rig.series().holidays_on(second.date()), [first].into());
+    assert_eq!(rig.cast(5..7, Vote::ToCome(first)), []);
+    assert_eq!(rig.series().holidays_on(later.date()), [first, second].into());
+    assert_eq!(rig.series().first_withdrawn("bank-000", second.date()), Some(second));
+    assert_eq!(rig.cast(0..1, Vote::ToCome(second)), []);
+    rig.terms.publishing = None;
+    rig.order(0..7, None);
+    assert_eq!(rig.series().holidays_on(later.date()), [first].into());
+}
