@@ -2,7 +2,6 @@
 
 import pytest
 from consortium import CATALOGUE, Consortium, Node, each, soon, start
-from expected import expect, known_issue
 from steps import DAY, everyone, program, rows, warnings
 from test_recovery import recover, wipe
 from test_series_terms import CUTOFF, FLOOR, TONIGHT, Series, is_open, large, scheduled, series
@@ -82,9 +81,8 @@ def test_a_bank_that_was_down_is_warned_of_older_tables_after_new_terms(series: 
     assert warns_after_an_absence(series, 1)
 
 
-@known_issue("300: the ledger keeps only the last night's publication across new terms")
 def test_so_is_a_bank_that_was_down_for_two_nights(series: Series) -> None:
-    expect(warns_after_an_absence(series, 2), "the first night has no warning")
+    assert warns_after_an_absence(series, 2)
 
 
 def test_a_holiday_that_has_passed_stays_one_under_a_list_that_lacks_it(series: Series) -> None:

@@ -128,7 +128,7 @@ pub(crate) async fn state(
     if !tidewater_protocol::orders::is_night_of(&name, prefix) {
         return Err(Problem::invalid(format_args!("{name:?} is no night of {prefix:?}")));
     }
-    let fixed = series.and_then(|it| it.night(&name));
+    let fixed = series.and_then(|it| it.night(&name).or(it.opened_night(&name)));
     let publication = fixed.map(Edition::from);
     let (approved, accepted) = match view.result(&name).cloned() {
         Some(result) => {

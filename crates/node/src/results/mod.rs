@@ -185,7 +185,7 @@ pub(crate) async fn with_verdict<T: Send + 'static>(
 
 /// Prepares each new result's summary and report, and erases the books that are done with.
 pub(crate) async fn keep(hub: Arc<Hub>) {
-    let (mut left_since, mut news) = (None, Instant::now());
+    let (mut left_since, mut news, mut noted) = (None, Instant::now(), 0);
     loop {
         let own = hub.clone();
         left_since = left_since.or(hub.view().has_left().then(Instant::now));
@@ -193,6 +193,16 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         let seen = hub.view().results.len();
         // A result that cannot be read now is tried again at the next turn.
         drop(blocking(move || tend(&own, has_given_up)).await);
+        let (own, view) = (hub.clone(), hub.view());
+        if view.engine.active && std::mem::replace(&mut noted, view.results.len()) != noted {
+            drop(
+                blocking(move || {
+                    note_publications(&own, &view);
+                    Ok(())
+                })
+                .await,
+            );
+        }
         let view = hub.view_when(LINGER / 2, |view| view.results.len() != seen).await;
         if view.results.len() != seen || left_since.is_none() {
             news = Instant::now();
@@ -200,6 +210,16 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         let is_unanswered = !view.engine.caught_up && news.elapsed() >= NEXT_RESULT;
         if is_unanswered != view.is_unanswered {
             hub.update(|view| view.is_unanswered = is_unanswered);
+        }
+    }
+}
+
+/// Notes the publications of the nights that this bank has been away for, since the ledger keeps only the last nights'.
+fn note_publications(hub: &Hub, view: &NodeView) {
+    let opened = view.engine.series.all.values().flat_map(|series| &series.opened);
+    for result in opened.filter_map(|night| view.result(&night.name)) {
+        if !result.abandoned && read::has_expired(hub, result) == Ok(false) {
+            drop(publication(hub, result));
         }
     }
 }
@@ -224,16 +244,6 @@ fn tend(hub: &Arc<Hub>, has_given_up: bool) -> Result<(), Problem> {
                 drop(comparisons::kept(hub, last));
                 drop(facts::facts(hub, last));
             }
-        }
-    }
-    // A bank that was down has noted no publication for its nights, and the ledger keeps only the last nights'.
-    let fixed = view.engine.series.all.values().flat_map(|series| {
-        let listed = series.nights.iter().map(|night| &night.name);
-        listed.chain(series.last.iter().map(|night| &night.name))
-    });
-    for result in fixed.filter_map(|name| view.result(name)) {
-        if !result.abandoned && read::has_expired(hub, result) == Ok(false) {
-            drop(publication(hub, result));
         }
     }
     own::settle_books(hub, has_given_up)?;

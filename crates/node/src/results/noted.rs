@@ -12,13 +12,11 @@ use crate::{
     api::{Edition, Problem},
     books::{BookRecord, BookRecords, ReadWith},
     hub::{Hub, unix_ms},
-    proposals, schedule,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, Mendable, Revision, Table, codec};
-use tidewater_program::{Job, kept::unbound};
-use tidewater_protocol::{name_digest, series::split};
+use tidewater_protocol::name_digest;
 use tidewater_report::{Changes, Sighting};
 
 /// By the digest of the session's name, and by serial. So none replaces one that cannot be read just now.
@@ -267,8 +265,7 @@ pub(crate) fn note_edition(
 /// Reads that note. A bank whose order has not approved the night takes it from the ledger, which forgets it.
 pub(super) fn edition(hub: &Hub, session: &str, terms: Digest) -> Result<Option<Edition>, Problem> {
     let noted = hub.transact(|disk| Noted::read(disk, session))?.edition(terms);
-    let fixed = || fixed_edition(hub, session, terms).or_else(|| last_edition(hub, session, terms));
-    match noted.is_none().then(fixed).flatten() {
+    match noted.is_none().then(|| fixed_edition(hub, session, terms)).flatten() {
         Some(edition) => {
             note_edition(hub, session, terms, edition)?;
             // The result's other records may have been made already.
@@ -291,29 +288,9 @@ pub(crate) fn known_edition(
 
 fn fixed_edition(hub: &Hub, session: &str, terms: Digest) -> Option<Edition> {
     let view = hub.view();
-    let mut fixed = view.engine.series.all.values().filter_map(|series| series.night(session));
+    let mut fixed =
+        view.engine.series.all.values().filter_map(|series| series.opened_night(session));
     fixed.find(|night| night.proposal == Some(terms)).map(Into::into)
-}
-
-/// New standing terms leave the ledger only the last night's tables. They count if they give that night's job.
-fn last_edition(hub: &Hub, session: &str, terms: Digest) -> Option<Edition> {
-    let view = hub.view();
-    let (series, last) = view.engine.series.all.values().find_map(|series| {
-        let last = series.last.as_ref().filter(|last| last.name == session);
-        Some(series).filter(|it| it.night(session).is_none()).zip(last)
-    })?;
-    let (revision, published) = last.publication;
-    let job = Job::clone(&proposals::stored(hub, terms).ok()??.job);
-    let mut earlier = schedule::standing_terms(hub, series.terms.digest).ok()?;
-    earlier.job = split(&job).0.into();
-    let built = schedule::build(hub, &earlier, [published, last.reviewed]).ok()?;
-    (revision > Revision::UNPUBLISHED && unbound(Job::clone(&built)) == unbound(job)).then(|| {
-        Edition {
-            revision: revision.get(),
-            age: last.nights - 1,
-            outdated: series.newest().is_some_and(|newest| newest.revision > revision),
-        }
-    })
 }
 
 /// What the records of a session's notes hold, each with its serial.

@@ -41,6 +41,7 @@ fn series_tokens_and_kept_nights_are_in_the_first_ledger() {
     assert!(first.keepers.contains_key(&kept.name) && nightly.night(&kept.name).is_some());
     assert_eq!(nightly.in_force().unwrap().publication.revision, Revision::FIRST);
     assert_eq!(nightly.holidays().len(), 1);
+    assert_eq!(nightly.opened_night(&kept.name), nightly.night(&kept.name));
     assert!(first.series.contains_key("rolling"));
     let has_ended =
         |token: &str| first.decisions.get("alder", &Subject::Token(token.into())).unwrap().ended;

@@ -2,7 +2,7 @@
 
 use super::state::{Fixed, LastNight, Publication, Series, TermsId};
 use crate::{
-    Ledger, MAX_FIXED_NIGHTS, Rejected,
+    Ledger, MAX_FIXED_NIGHTS, MAX_OPENED_NIGHTS, Rejected,
     decisions::{Decisions, Subject, Value},
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -85,6 +85,11 @@ impl Ledger {
             let series = Arc::make_mut(series);
             let (night, terms) = (&mut series.nights[at], series.terms);
             night.proposal = (self.decisions.orders_for(name, proposal) > t).then_some(proposal);
+            series.opened.retain(|it| it.name != name);
+            series.opened.extend(
+                night.proposal.map(|_| Fixed { refusers: [].into(), ..night.clone() }.into()),
+            );
+            series.opened.drain(..series.opened.len().saturating_sub(MAX_OPENED_NIGHTS));
             let new = LastNight {
                 name: name.to_owned(),
                 publication: (night.revision, night.tables[0]),

@@ -3,7 +3,7 @@
 use super::{Day, Document, Publishing, deposits, state as today};
 use serde::Deserialize;
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 use tidewater_base::{Digest, PublicKey, Revision, Signature, codec};
@@ -128,6 +128,8 @@ struct Deposit {
 impl From<Series> for today::Series {
     fn from(old: Series) -> Self {
         let checks = old.checks.into_iter().map(|(bank, check)| (bank, check.into()));
+        let nights = VecDeque::from_iter(old.nights.into_iter().map(today::Fixed::from));
+        let opened = nights.iter().filter(|night| night.proposal.is_some()).cloned();
         Self {
             terms: old.terms.into(),
             publications: old.publications.into_iter().map(Into::into).collect(),
@@ -143,8 +145,9 @@ impl From<Series> for today::Series {
             granted: old.granted.into_iter().map(Day).collect(),
             unlisted: BTreeMap::new(),
             checks: checks.collect(),
-            nights: old.nights.into_iter().map(Into::into).collect(),
             last: old.last.map(Into::into),
+            opened: opened.map(Arc::new).collect(),
+            nights,
         }
     }
 }

@@ -91,8 +91,9 @@ impl Series {
         self.spend(decisions, prefix, |order| order.terms != terms);
         let carried = self.carried_to(terms, decisions, prefix, t);
         self.raise_floor();
-        let Self { floors, spent, had_quorum, last, unlisted, .. } = self;
-        let mut new = Self { terms, floors, spent, had_quorum, last, unlisted, ..Self::default() };
+        let Self { floors, spent, had_quorum, last, opened, unlisted, .. } = self;
+        let mut new =
+            Self { terms, floors, spent, had_quorum, last, opened, unlisted, ..Self::default() };
         if terms.publisher.is_some() {
             (new.reviewed, new.carried) = (self.reviewed, carried);
         }

@@ -2,7 +2,10 @@
 
 use super::day::Day;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 use tidewater_base::{Digest, PublicKey, Revision, Roster, Signature};
 
 /// Who publishes a series' tables.
@@ -165,6 +168,8 @@ pub struct Series {
     pub nights: VecDeque<Fixed>,
     /// The last of them to open.
     pub last: Option<LastNight>,
+    /// The nights that have opened on their versions, under any terms, oldest first.
+    pub opened: VecDeque<Arc<Fixed>>,
 }
 
 /// The version that is to be checked next, with all that its verdict depends on.
@@ -261,6 +266,11 @@ impl Series {
     /// The night of this name, if its version is fixed.
     pub fn night(&self, name: &str) -> Option<&Fixed> {
         self.nights.iter().find(|night| night.name == name)
+    }
+
+    /// The night of this name that has opened on its version, even under earlier terms.
+    pub fn opened_night(&self, name: &str) -> Option<&Fixed> {
+        self.opened.iter().rfind(|night| night.name == name).map(Arc::as_ref)
     }
 
     /// Whether a review or a publication has yet to come into force.
