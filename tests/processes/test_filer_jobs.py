@@ -10,7 +10,6 @@ import pytest
 from clock import before_noon
 from codes import OUTDATED, REFUSED
 from consortium import PATIENCE, Consortium, Node, each, order, soon, utc
-from expected import expect, racy_issue
 from releases import OWN, Package
 from steps import HOUR, everyone, restore
 from test_filer_night import out
@@ -156,11 +155,10 @@ def test_a_member_that_is_cut_off_calls_no_publication_in_force(
     assert soon(publish_and_cut_off(consortium, monkeypatch), 60)
 
 
-@racy_issue("240: a member trusts its ledger until it sees that its links are down")
 def test_a_member_that_has_just_been_cut_off_calls_no_publication_in_force(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    expect(publish_and_cut_off(consortium, monkeypatch)() != 0, "`publish` exits 0")
+    assert publish_and_cut_off(consortium, monkeypatch)() != 0
 
 
 def test_a_filers_sample_makes_a_layout_for_its_own_input(consortium: Consortium) -> None:

@@ -71,6 +71,8 @@ pub(crate) struct Recent {
     pub called_off: Mutex<std::collections::BTreeMap<String, u64>>,
     /// Held while the orders' records are made.
     pub sealing_orders: tokio::sync::Mutex<()>,
+    /// Held while an echo is on its way, since the ledger keeps only one.
+    pub echoing: tokio::sync::Mutex<()>,
 }
 
 /// The digests of a roster, of standing terms, of published tables, and of any reviewed ones.

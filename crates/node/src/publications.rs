@@ -6,21 +6,21 @@ use crate::{
     loaded::{Compared, Comparison},
     proposals, results,
     schedule::{build, standing_terms, tables},
-    service::names,
+    service::{Service, names},
 };
 use std::{
     collections::BTreeSet,
     sync::{Arc, OnceLock},
     time::Duration,
 };
-use tidewater_base::{Digest, PublicKey, Revision};
+use tidewater_base::{Digest, PublicKey, Revision, fresh_entropy};
 use tidewater_program::{Job, Status as Counting, declarations, library::level};
 use tidewater_protocol::{
     Cutoff, Heft, MAX_HOLIDAYS, MAX_PUBLICATIONS, MAX_TABLES, Proposal, Refusal, Rejected,
     series::{Command, Day, Document, Listed, Series, Signed, Signer, TermsId, Vote},
 };
 use tidewater_tables::{differences, job_files};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// Between two tries of a vote that the ledger has yet to show.
 const RETRY: Duration = Duration::from_secs(1);
@@ -225,14 +225,33 @@ pub(crate) async fn carry(
     service.command(Command::Cast(prefix.into(), Vote::Publish(signed)).into()).await.map(drop)
 }
 
-/// Refuses to say what is in force while this member is cut off, since the others may have moved on.
-pub(crate) fn check_in_touch(view: &NodeView) -> Result<(), Problem> {
-    let service = view.service()?;
-    let committee = service.identity.committee();
-    match service.clock_skews_ms().len() + 1 >= committee.n - committee.t() {
-        true => Ok(()),
-        false => Err(Problem::new(Code::Unavailable, "this member is linked to no quorum")),
-    }
+/// Waits until this node's ledger has all that any member's has now. A member cannot otherwise tell that it is cut off
+/// or behind, and would call a publication in force that the others have replaced.
+pub(crate) async fn refresh(hub: &Hub, prefix: &str, wait: Duration) -> Result<(), Problem> {
+    let number = u64::from_le_bytes(*fresh_entropy().first_chunk().expect("it is longer"));
+    let is_back = |view: &NodeView| {
+        let own = |service: &Service| view.engine.series.echoes.get(&service.identity.me);
+        view.service().ok().and_then(|service| own(service)) == Some(&number)
+    };
+    let echo = async {
+        let _alone = hub.recent.echoing.lock().await;
+        while !hub.has_ended() {
+            if let Ok(service) = hub.view().service() {
+                service.check_membership()?;
+                // It is cast again if the engine is between two rosters, or has yet to catch up.
+                drop(
+                    service.command(Command::Cast(prefix.into(), Vote::Echo(number)).into()).await,
+                );
+            }
+            let view = hub.view_when(RETRY, is_back).await;
+            if is_back(&view) {
+                return Ok(());
+            }
+        }
+        Err(Problem::interrupted())
+    };
+    let silence = |_| Problem::new(Code::Unavailable, "this member has heard from no quorum");
+    timeout(wait.max(RETRY), echo).await.map_err(silence)?
 }
 
 /// Repeats `act` until the ledger shows an outcome. No disk keeps these votes: they are safe to repeat, and
@@ -245,10 +264,8 @@ async fn insist<F: Future<Output = Result<(), Problem>>>(
     outcome: impl Fn(&SeriesState) -> Option<Result<(), Problem>>,
 ) -> Result<(), Problem> {
     let deadline = Instant::now() + wait;
-    let outcome = |view: &NodeView| {
-        check_in_touch(view).ok()?;
-        outcome(&view.series_state(prefix).ok()?)
-    };
+    refresh(hub, prefix, wait).await?;
+    let outcome = |view: &NodeView| outcome(&view.series_state(prefix).ok()?);
     loop {
         let cause = match act().await {
             Ok(()) => "the ledger has yet to take it; repeat the request".into(),

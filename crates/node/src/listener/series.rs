@@ -22,6 +22,8 @@ use tidewater_protocol::{
 const HEAD_BYTES: usize = 4 << 10;
 /// The largest tables take this long at 1 Mbit/s.
 const PATIENCE: Duration = Duration::from_secs(600);
+/// How long a publication waits for a round of the log. Its sender takes a longer silence for a broken connection.
+const QUORUM_PATIENCE: Duration = Duration::from_secs(50);
 
 impl Guest {
     fn check_series(&self, prefix: &str) -> Result<(), Problem> {
@@ -75,7 +77,7 @@ pub(super) async fn take(
     let (signed, tables) = codec::decode_prefix::<Signed>(&body)
         .ok_or_else(|| Problem::invalid("this is no publication"))?;
     // Its sender goes by what this member says next.
-    publications::check_in_touch(&guest.desk.hub.view())?;
+    publications::refresh(&guest.desk.hub, &prefix, QUORUM_PATIENCE).await?;
     publications::carry(&guest.desk.hub, &prefix, signed, Document(body.slice_ref(tables))).await?;
     Ok(StatusCode::ACCEPTED)
 }

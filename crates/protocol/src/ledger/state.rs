@@ -16,7 +16,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tidewater_base::{Committee, Digest, PartySet, codec};
+use tidewater_base::{Committee, Digest, Party, PartySet, codec};
 
 /// The version of the snapshot format.
 const FORMAT: u32 = 2;
@@ -48,6 +48,8 @@ pub struct Ledger {
     pub keepers: BTreeMap<String, Keeper>,
     /// The disk that sessions may take of each member.
     pub budget: Budget,
+    /// The number in each party's last [echo](crate::series::Vote::Echo).
+    pub echoes: BTreeMap<Party, u64>,
     /// What outlives sessions.
     pub record: Counters,
     /// Each party's approval of a successor roster.
@@ -75,6 +77,7 @@ impl Ledger {
             seats_roots: BTreeMap::new(),
             deposits: Deposits::new(committee),
             budget: Budget::default(),
+            echoes: BTreeMap::new(),
             record: Counters { dealers: committee.n, ..Counters::default() },
             handovers: Default::default(),
             test_run: None,

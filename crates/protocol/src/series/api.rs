@@ -6,7 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tidewater_base::Digest;
+use tidewater_base::{Digest, Party};
 
 /// What a node asks of its engine. It asks again until the status shows the effect.
 #[derive(Clone)]
@@ -28,6 +28,8 @@ pub struct SeriesStatus {
     pub decisions: Decisions,
     /// The orders' long tables.
     pub deposits: Deposits,
+    /// The number in each party's last [echo](Vote::Echo).
+    pub echoes: BTreeMap<Party, u64>,
     /// The documents that it is fetching.
     pub missing: BTreeSet<Digest>,
     /// By prefix, why the candidate cannot come into force.

@@ -50,6 +50,8 @@ pub enum Vote {
     DeclinesDeposit(u64),
     /// This day is still to come, so no holiday that has left the list from then on has passed.
     ToCome(Day),
+    /// A number that the author has drawn. Once its ledger has that, it has all that was ordered before the draw.
+    Echo(u64),
 }
 
 impl Decisions {
@@ -192,6 +194,10 @@ impl Ledger {
             }
             Vote::LostDeposit(number) => return self.deposits.drop_holder(bank, number),
             Vote::DeclinesDeposit(number) => return self.deposits.note_decliner(bank, number),
+            Vote::Echo(number) => {
+                return Rejected::Repeated
+                    .unless(self.echoes.insert(author, number) != Some(number));
+            }
             _ => {}
         }
         let series = Arc::make_mut(self.series.get_mut(prefix).ok_or(Rejected::WrongPhase)?);
@@ -235,7 +241,8 @@ impl Ledger {
             Vote::HoldsDeposit(_)
             | Vote::Deposit(..)
             | Vote::LostDeposit(_)
-            | Vote::DeclinesDeposit(_) => {
+            | Vote::DeclinesDeposit(_)
+            | Vote::Echo(_) => {
                 unreachable!("it is no vote on a series in force")
             }
         }

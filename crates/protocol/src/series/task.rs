@@ -186,6 +186,7 @@ impl Editor {
             all: ledger.series.clone(),
             decisions: ledger.decisions.clone(),
             deposits: ledger.deposits.clone(),
+            echoes: ledger.echoes.clone(),
             missing: self.missing().copied().collect(),
             objections: self.checks.iter().filter_map(objection).collect(),
         }
