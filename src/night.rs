@@ -73,10 +73,11 @@ impl Night {
         let digest = files.as_deref().ok().map(digest_of);
         let diary = Diary { folder: &out, prefix: &prefix, revision, book: digest };
         let today = |ago| {
-            let Tonight { name, now_unix_s } =
+            let Tonight { name, now_unix_s, earlier } =
                 context.insist(&patience, |node| node.tonight(&prefix, ago + start.elapsed()))?;
             Ok(Today {
                 night: name,
+                earlier,
                 unix_s: now_unix_s.unwrap_or_else(|| tidewater_clock::unix().as_secs()),
             })
         };

@@ -77,6 +77,29 @@ def test_a_retry_after_midnight_is_known_by_the_time_whatever_its_file(
         Job(client, alder, *again).ends(INVALID, "a retry")
 
 
+@both
+def test_a_banks_retry_in_a_new_folder_stays_out_of_the_next_night(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, client: str
+) -> None:
+    clock, noon = before_noon(monkeypatch, consortium.root)
+    clock.move(noon + 10 * HOUR)
+    alder, *_ = nodes = consortium.found()
+    first, second = (utc("night-%F", noon + days * DAY) for days in (0, 1))
+    everyone(nodes, *order("night", noon + 11 * HOUR, 1440), *consortium.clearing)
+    (job := Job(client, alder, book := consortium.book("300.00"))).awaits_the_result()
+    stop(job.process)
+    consortium.file(first, nodes[1:])
+    clock.set(noon + 12 * HOUR + 600, nodes)
+    shutil.rmtree(job.out)
+    Job(client, alder, book, "--timeout", 20).ends(INVALID, "a retry")
+
+    clock.set(noon + DAY + 10 * HOUR, nodes)
+    shutil.rmtree(job.out)
+    job = Job(client, alder, book)
+    assert soon(lambda: alder.answer("receipt", second).returncode == 0, PATIENCE)
+    stop(job.process)
+
+
 def test_a_filers_retry_or_correction_after_midnight_stays_out_of_the_next_night(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch
 ) -> None:

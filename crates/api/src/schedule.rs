@@ -101,4 +101,15 @@ pub struct Tonight {
     pub name: String,
     /// The present time, on which t+1 members' clocks agree. A node of version 0.6.0 leaves it out.
     pub now_unix_s: Option<u64>,
+    /// The night before, if this node has had a book for it before today.
+    pub earlier: Option<EarlierBooks>,
+}
+
+/// The books of the night before a daily job's. They tell a retry from the next day's job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EarlierBooks {
+    /// That night's name.
+    pub name: String,
+    /// When the first and the last of them came.
+    pub came_unix_s: [u64; 2],
 }

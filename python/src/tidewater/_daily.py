@@ -80,8 +80,8 @@ class Diary:
         each = b"".join(hashlib.sha256(file.content).digest() for file in files)
         self.book = hashlib.sha256(each).hexdigest() if files else None
 
-    def night(self, ask: Callable[[int], tuple[str, int]]) -> str:
-        """The run's night. `ask` gives that of a job which began so long ago, and the time."""
+    def night(self, ask: Callable[[int], dict[str, Any]]) -> str:
+        """The run's night. `ask` gives the node's word on a job which began so long ago."""
         now_s = int(time.time())
         with self._entries() as entries:
             book, since_s = entries["searching"] or (None, now_s)
@@ -89,7 +89,7 @@ class Diary:
             ago_s = ago_s if 0 <= ago_s < HALF_DAY_S else 0
             entries["searching"] = [self.book, now_s - ago_s] if self.book else None
         try:
-            night, unix_s = ask(ago_s)
+            today = ask(ago_s)
         except (RefusedError, InvalidError) as refusal:
             with self._entries() as entries:
                 entries["searching"], job = None, entries["last"]
@@ -100,7 +100,7 @@ class Diary:
             raise
         with self._entries() as entries:
             entries["searching"] = None
-            return self._choose(entries, night, unix_s) if self.book else night
+            return self._choose(entries, today) if self.book else str(today["name"])
 
     @contextmanager
     def running(self, night: str) -> Iterator[None]:
@@ -119,7 +119,12 @@ class Diary:
             if job and job["night"] == night and job["revision"] <= self.revision:
                 job["has_ended"] = True
 
-    def _choose(self, entries: dict[str, Any], night: str, unix_s: int) -> str:
+    def _choose(self, entries: dict[str, Any], today: dict[str, Any]) -> str:
+        night, unix_s = str(today["name"]), today.get("now_unix_s") or int(time.time())
+        books = today.get("earlier")
+        if books and (not entries["last"] or entries["last"]["night"] < books["name"]):
+            known = {"night": books["name"], "runs_unix_s": books["came_unix_s"], "has_ended": True}
+            entries["last"] = known | {"revision": 0, "book": None, "held_up": None}
         job, own = entries["last"], {"revision": self.revision, "book": self.book}
         if job and job["night"] == night:
             job["runs_unix_s"][1] = unix_s

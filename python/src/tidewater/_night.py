@@ -93,11 +93,10 @@ class DailyJob:
             raise RefusedError(report.contribution, f"{name}: {report.notes[0]}")
         return Night(name, submission, report)
 
-    def tonight(self, prefix: str, ago_s: int) -> tuple[str, int]:
-        def ask(line: Line, _: float) -> tuple[str, int]:
+    def tonight(self, prefix: str, ago_s: int) -> dict[str, Any]:
+        def ask(line: Line, _: float) -> dict[str, Any]:
             query = f"{quote(prefix, safe='')}?ago_s={ago_s + int(time.monotonic() - self.began)}"
-            answer = line.ask("GET", f"/v1/tonight/{query}")
-            return answer["name"], answer.get("now_unix_s") or int(time.time())
+            return dict(line.ask("GET", f"/v1/tonight/{query}"))
 
         return self.node._line.insist(ask, self.left())
 

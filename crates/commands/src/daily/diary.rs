@@ -10,6 +10,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 use std::{fs, path::Path, time::Duration};
+use tidewater_api::EarlierBooks;
 use tidewater_base::{Digest, Revision};
 use tidewater_protocol::orders::date_in;
 use tidewater_tables::{Readers, Source};
@@ -27,6 +28,8 @@ pub struct Today {
     pub night: String,
     /// The time now.
     pub unix_s: u64,
+    /// What a bank's node knows of the last job, which may have had another folder.
+    pub earlier: Option<EarlierBooks>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -109,7 +112,7 @@ impl Diary<'_> {
         let (revision, book) = (self.revision.get(), self.book);
         let is_same = |job: &Job| book.is_some() && job.book == book;
         last.take_if(|job| date_in(&job.night, self.prefix).is_none());
-        let Today { night, unix_s } = match (today, &*last) {
+        let Today { night, unix_s, earlier } = match (today, &*last) {
             // Today has no night that the book could be meant for.
             (Err(error), Some(job))
                 if Kind::of(&error) == Kind::Refused && is_same(job) && !job.has_ended =>
@@ -121,6 +124,19 @@ impl Diary<'_> {
         // A run without a book files nothing.
         if book.is_none() {
             return Ok(night);
+        }
+        if let Some(EarlierBooks { name, came_unix_s }) = earlier
+            && last.as_ref().is_none_or(|job| job.night < name)
+        {
+            let (revision, book, held_up) = Default::default();
+            *last = Some(Job {
+                night: name,
+                revision,
+                book,
+                runs_unix_s: came_unix_s,
+                has_ended: true,
+                held_up,
+            });
         }
         match last {
             Some(job) if job.night == night => {

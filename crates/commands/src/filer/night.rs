@@ -64,7 +64,7 @@ impl Night {
             let began = Began { unix, instant: start, ago };
             let night = via()
                 .ask(context, &filer, true, |via, (_, wishes)| filer.tonight(via, began, wishes))?;
-            Ok(Today { night, unix_s: tidewater_clock::unix().as_secs() })
+            Ok(Today { night, unix_s: tidewater_clock::unix().as_secs(), earlier: None })
         };
         let name = match session {
             Some(name) => {

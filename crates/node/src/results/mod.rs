@@ -25,8 +25,8 @@ pub(crate) use self::{
     cutoffs::cutoff,
     expiry::{discard_old, missed},
     noted::{
-        book_records, forget_replaced, known_edition, mark_lost_notes, note_book, note_edition,
-        note_refused, notes_to_seal, replaced_notes, serials_of_book,
+        book_records, book_times, forget_replaced, known_edition, mark_lost_notes, note_book,
+        note_edition, note_refused, notes_to_seal, replaced_notes, serials_of_book,
     },
     own::{BookCopy, mark_lost_positions},
     read::{certificate, load, undecodable},

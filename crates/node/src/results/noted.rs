@@ -218,6 +218,17 @@ pub(crate) fn book_records(hub: &Hub, session: &str) -> Result<BookRecords, Prob
     hub.transact(|disk| Noted::read(disk, session).books)
 }
 
+/// When this node got each of a session's books, in milliseconds since the Unix epoch.
+pub(crate) fn book_times(hub: &Hub, session: &str) -> Result<Vec<u64>, Problem> {
+    let notes = hub.transact(|disk| Noted::read(disk, session).notes)?;
+    let time = |(serial, note)| match note {
+        Note::Book(_) => u64::checked_sub(serial, FIRST_BOOK_SERIAL),
+        Note::Refused(_) => Some(serial),
+        _ => None,
+    };
+    Ok(notes.into_iter().filter_map(time).collect())
+}
+
 /// The serials of the records of the book with this id.
 pub(crate) fn serials_of_book(
     hub: &Hub,

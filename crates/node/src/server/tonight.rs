@@ -1,9 +1,11 @@
 //! The endpoint that tells a daily job its session.
 
 use crate::{
-    api::{Code, Problem, Tonight},
-    hub::{Hub, NodeView, unix_ms},
+    api::{Code, EarlierBooks, Problem, Tonight},
+    hub::{Hub, NodeView, blocking, unix_ms},
+    results::book_times,
     schedule::agreed_unix_ms,
+    standing::Standing,
 };
 use axum::{
     Json,
@@ -71,7 +73,10 @@ pub(super) async fn tonight(
     })?;
     let (date, names) = view.nights_on(order, began_s);
     match &names[..] {
-        [name] => Ok(Json(Tonight { name: name.clone(), now_unix_s: Some(now_ms / 1000) })),
+        [name] => {
+            let earlier = earlier_books(hub, &view, order, began_s).await?;
+            Ok(Json(Tonight { name: name.clone(), now_unix_s: Some(now_ms / 1000), earlier }))
+        }
         [] => Err(Problem::new(
             Code::NotFound,
             format_args!("the order {prefix:?} has no night on {date}, a holiday or a day off"),
@@ -81,6 +86,24 @@ pub(super) async fn tonight(
             several.join(", ")
         ))),
     }
+}
+
+/// The books that came for yesterday's night before the day of this moment. Later ones have named their night.
+async fn earlier_books(
+    hub: Arc<Hub>,
+    view: &NodeView,
+    order: &Arc<Standing>,
+    unix_s: u64,
+) -> Result<Option<EarlierBooks>, Problem> {
+    let Some(&(yesterday_s, today_s)) = order.days_around(unix_s).first() else { return Ok(None) };
+    let Some(name) = view.nights_on(order, yesterday_s).1.pop() else { return Ok(None) };
+    blocking(move || {
+        let times = book_times(&hub, &name)?.into_iter().map(|unix_ms| unix_ms / 1000);
+        let times = BTreeSet::from_iter(times.filter(|came_s| *came_s < today_s));
+        let both = times.first().zip(times.last());
+        Ok(both.map(|(first, last)| EarlierBooks { name, came_unix_s: [*first, *last] }))
+    })
+    .await
 }
 
 /// The sessions and results with this prefix whose date it is at that time, in some zone.
