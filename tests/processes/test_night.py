@@ -14,7 +14,6 @@ import pytest
 from clock import Clock, before_noon
 from codes import REFUSED, TIMEOUT, UNAVAILABLE
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
-from expected import expect, known_issue
 from manual import blocks
 from steps import everyone
 from test_recovery import recover, rotate_and_erase, wipe
@@ -339,21 +338,40 @@ def test_a_night_that_an_outage_hid_opens_once_two_banks_have_a_book_waiting(
     assert "no approval in time" not in birch.ok("status")
 
 
-@known_issue("202: a hidden night with filers opens only on an approval by hand")
 def test_a_night_with_filers_that_an_outage_hid_opens_by_itself(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Until it can stay open for its filers, it must wait for a new cut-off."""
     clock, noon = before_noon(monkeypatch, consortium.root)
     alder, *_ = nodes = consortium.found()
-    _, register, _ = consortium.admit_filers(1, alder)
+    (fund,), register, file = consortium.admit_filers(1, alder)
     everyone(nodes, *order("night", noon), *consortium.clearing, *register)
     clock.set(noon + 600, nodes)
-    name, book = utc("night-%F", noon), consortium.book("300.00")
-    jobs = each(lambda node: node.run("submit", name, book, "--timeout", 10), nodes)
-    assert not alder.json("results"), "it was certified without its filer"
-    assert alder.session(name) or any("the same new `--cutoff`" in it.stderr for it in jobs), jobs
-    expect(alder.session(name), "it waits for an approval by hand")
+    consortium.file(name := utc("night-%F", noon), nodes)
+    # It has every bank's book, and still takes the filer's.
+    fund.ok(*file, "--session", name)
+    assert alder.session(name)["late"] and not alder.json("results")
+    everyone(nodes, "cutoff", name)
+    alder.ok("result", name, "--wait")
+
+
+def test_a_night_that_an_outage_hid_runs_with_a_new_cutoff(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, noon = before_noon(monkeypatch, consortium.root)
+    alder, birch, *_ = nodes = consortium.found()
+    everyone(nodes, *order("night", noon), *consortium.clearing)
+    clock.set(noon + 600, nodes)
+    name, step = utc("night-%F", noon), "the same new `--cutoff`"
+    submit = alder.command("submit", name, consortium.book("300.00"))
+    with subprocess.Popen(submit, stderr=subprocess.PIPE, text=True) as waiting:
+        try:
+            assert waiting.stderr and step in waiting.stderr.readline()
+            assert f"no approval in time for {name}" in birch.ok("status")
+            everyone(nodes, "approve", name, "--cutoff", utc("%FT%TZ", noon + 7200), "--yes")
+            assert waiting.wait(PATIENCE) == 0
+        finally:
+            waiting.kill()
+    assert "no approval in time" not in birch.ok("status")
 
 
 def test_the_manuals_daily_job_runs(consortium: Consortium) -> None:

@@ -1,8 +1,8 @@
 """A night keeps its terms, its tables and its date, whatever the series does afterwards."""
 
 import pytest
-from consortium import CATALOGUE, Consortium, Node, each, soon, start
-from steps import DAY, everyone, program, rows, warnings
+from consortium import CATALOGUE, Consortium, Node, each, order, soon, start
+from steps import DAY, HOUR, everyone, program, rows, warnings
 from test_recovery import recover, wipe
 from test_series_terms import CUTOFF, FLOOR, TONIGHT, Series, is_open, large, scheduled, series
 
@@ -26,14 +26,14 @@ def run_night(series: Series, day: int, nodes: list[Node]) -> str:
     return name
 
 
-@pytest.mark.parametrize("order", ["old", "new"])
+@pytest.mark.parametrize("own", ["old", "new"])
 def test_a_bank_that_was_down_joins_tonight_although_later_nights_have_other_terms(
-    series: Series, order: str
+    series: Series, own: str
 ) -> None:
     *others, dogwood = series.nodes
     series.follow(*series.consortium.clearing)
     change = series.command("--follow", "alder", "--currency", "USD", FLOOR, 2000, "--until-agreed")
-    if order == "new":
+    if own == "new":
         dogwood.ok(*change)
     dogwood.kill()
     series.become_due(others)
@@ -149,6 +149,22 @@ def test_banks_with_different_pasts_agree_on_a_night_that_was_missed(
     query = [*program(consortium, LAST), "--read-last", 1, "--of", "n", "--yes"]
     everyone([alder, cedar, dogwood], "approve", "q", *query)
     assert {row["net"] for row in rows(alder, "q", "out")} == {None}
+
+
+def test_a_daily_query_that_an_outage_hid_runs_after_the_night_that_it_reads(
+    series: Series,
+) -> None:
+    consortium, tomorrow = series.consortium, "n-2030-01-02"
+    series.order(*consortium.clearing, *KEEPING)
+    run_night(series, 0, series.nodes)
+    query = [*program(consortium, LAST), "--read-last", 1, "--of", "n"]
+    series.clock.set(CUTOFF + 2 * HOUR, series.nodes)
+    everyone(series.nodes, *order("q", CUTOFF + HOUR, 30, None), *query)
+    series.clock.set(CUTOFF + DAY + 2 * HOUR, series.nodes)
+    series.until(lambda node: "no approval in time for q-2030-01-02" in node.ok("status"))
+    consortium.file(tomorrow, series.nodes)
+    series.alder.ok("watch", "q-2030-01-02", "--until", "open")
+    assert None not in {row["net"] for row in rows(series.alder, "q-2030-01-02", "out")}
 
 
 def test_a_series_does_not_wait_for_a_night_that_nobody_has_filed_for(

@@ -69,21 +69,13 @@ impl Standing {
             && !(is_offered || is_called || is_known)
     }
 
-    /// Whether waiting books open such a night. It is then sealed as soon as the banks' books are in, and so would
-    /// shut filers out.
-    fn opens_for_books(&self) -> bool {
-        let declared = tidewater_program::declarations(&self.job.source);
-        declared.is_ok_and(|it| it.filer_inputs.is_empty() && !it.inputs.is_empty())
-    }
-
     /// How such a night comes to run, to follow "the night".
     fn way_to_open(&self) -> String {
-        match self.opens_for_books() {
-            true => format!(
-                "opens late once more banks than can be faulty have submitted a book for it. Or {BY_HAND}"
-            ),
-            false => format!("does not open by itself. To run it, {BY_HAND}"),
-        }
+        let when = match self.for_engine().is_query() {
+            true => "the night that it reads has, if it is the order's last",
+            false => "more banks than can be faulty have submitted a book for it",
+        };
+        format!("opens late once {when}. Or {BY_HAND}")
     }
 
     /// What to say of the nights since this order's last result that no bank has approved, if there are any.
@@ -258,7 +250,7 @@ impl NodeView {
             order.named(name).is_some_and(|night| {
                 now_s < night.cutoff_unix_s + LATEST_JOIN_S
                     && order.is_missed(self, &night, now_s)
-                    && order.opens_for_books()
+                    && !order.for_engine().is_query()
             })
         };
         if let Some(service) = &self.service

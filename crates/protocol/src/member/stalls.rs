@@ -179,6 +179,10 @@ impl Outlook<'_> {
             Phase::Open if cutoff.is_some() && filed.len() < committee.quorum() => {
                 ("fewer than a quorum of banks have filed", committee.all() - filed)
             }
+            Phase::Open if cutoff.is_some() && session.closing.awaits_filers => (
+                "it has opened late, and gives its filers five minutes to file",
+                committee.all() - filed,
+            ),
             Phase::Open if cutoff.is_some() && session.closing.is_late => (
                 "it is late, and gives the remaining banks five minutes to file",
                 committee.all() - filed,

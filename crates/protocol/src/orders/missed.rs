@@ -18,23 +18,30 @@ use tidewater_base::Revision;
 const MAX_TOLD: usize = 64;
 
 impl Decisions {
-    /// The nights of a prefix that more than t banks have missed. Liars cannot put a cut-off later than honest banks do.
+    /// The cut-off that a night has missed, if more than t banks say that it has. Liars cannot put that later than
+    /// honest banks do.
+    pub(crate) fn missed_at(&self, night: &str, t: usize) -> Option<u64> {
+        let subject = Subject::Missed(night.to_owned());
+        let words = self.rows().filter_map(|(_, row)| row.get(&subject)).filter(|it| !it.ended);
+        let mut cutoffs = Vec::from_iter(words.map(|word| word.revision.get()));
+        cutoffs.sort_unstable();
+        cutoffs.into_iter().nth_back(t)
+    }
+
+    /// All such nights of a prefix.
     pub(super) fn missed(&self, prefix: &str, t: usize) -> Vec<PlannedNight> {
-        let mut cutoffs = BTreeMap::<_, Vec<_>>::new();
-        for (subject, word) in self.rows().flat_map(|(_, row)| row.iter()) {
-            if let Subject::Missed(name) = subject
-                && !word.ended
-                && date_in(name, prefix).is_some()
-            {
-                cutoffs.entry(name).or_default().push(word.revision.get());
+        let mut banks = BTreeMap::<_, usize>::new();
+        for (subject, _) in self.rows().flat_map(|(_, row)| row.iter()) {
+            if let Subject::Missed(name) = subject {
+                *banks.entry(name).or_default() += 1;
             }
         }
-        let night = |(name, mut cutoffs): (&String, Vec<u64>)| {
-            cutoffs.sort_unstable();
-            let cutoff_unix_s = cutoffs.into_iter().nth_back(t)?;
+        banks.retain(|name, banks| *banks > t && date_in(name, prefix).is_some());
+        let night = |name: &String| {
+            let cutoff_unix_s = self.missed_at(name, t)?;
             Some(PlannedNight { name: name.clone(), approval_unix_s: cutoff_unix_s, cutoff_unix_s })
         };
-        cutoffs.into_iter().filter_map(night).collect()
+        banks.into_keys().filter_map(night).collect()
     }
 }
 

@@ -76,6 +76,11 @@ impl Ledger {
         {
             let mut session = Session::new(roster, &mut self.record, terms.clone());
             session.closing.cutoff = self.first_cutoff(&session.terms);
+            if session.terms.filers.is_some()
+                && let Some(time) = self.decisions.missed_at(&session.terms.name, committee.t())
+            {
+                session.closing.open_after(time);
+            }
             session.annex.is_denied = self.denies_keeping(committee, limits, &session.terms);
             let is_long = tidewater_algebra::ring::bytes(&session.terms.shared)
                 > limits.long_books.above_bytes;
