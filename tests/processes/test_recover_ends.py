@@ -85,12 +85,14 @@ def test_a_backup_from_before_the_staging_is_told_to_stage(
     dogwood.ok("recover", "--key", key_of(dogwood))
 
 
+@pytest.mark.parametrize("keep_positions", ["true", "false"])
 def test_only_a_result_that_the_bank_would_still_keep_is_called_lost(
-    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch, keep_positions: str
 ) -> None:
     clock = Clock(monkeypatch, consortium.root)
     clock.move(time.time() - 11 * DAY)
     alder, *others = nodes = consortium.found()
+    alder.configure(keep_results='"30d"', keep_positions=keep_positions)
     for name, days_ago in [("old", 10), ("young", 3)]:
         clock.set(time.time() - days_ago * DAY, nodes)
         consortium.night(name, nodes)

@@ -117,8 +117,14 @@ async fn seal_result(
     service: &Service,
     result: &ResultSummary,
 ) -> Result<bool, Problem> {
+    let positions = seal_positions(hub, service, result).await;
+    // After a lost disk, only a record that came after the result shows that it was due to be discarded.
+    if matches!(&positions, Ok(Some(none)) if none.is_empty()) && hub.config.retention().is_some() {
+        let (own, result) = (hub.clone(), result.clone());
+        blocking(move || results::note_delivery(&own, &result)).await?;
+    }
     let notes = if service.has_left { Vec::new() } else { seal_notes(hub, &result.name).await? };
-    let Some(positions) = seal_positions(hub, service, result).await? else { return Ok(false) };
+    let Some(positions) = positions? else { return Ok(false) };
     let records = [notes, positions].concat();
     service.query(move |engine, _| !records.iter().any(|it| engine.records().is_due(*it))).await
 }

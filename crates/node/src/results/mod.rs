@@ -26,7 +26,7 @@ pub(crate) use self::{
     expiry::{discard_old, missed},
     noted::{
         book_records, book_times, forget_replaced, known_edition, mark_lost_notes, note_book,
-        note_edition, note_refused, notes_to_seal, replaced_notes, serials_of_book,
+        note_delivery, note_edition, note_refused, notes_to_seal, replaced_notes, serials_of_book,
     },
     own::{BookCopy, mark_lost_positions},
     read::{certificate, load, undecodable},

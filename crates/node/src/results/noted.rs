@@ -8,15 +8,16 @@ mod note;
 mod released;
 
 use self::note::Note;
+use super::read::is_discarded;
 use crate::{
-    api::{Edition, Problem},
+    api::{Edition, Problem, ResultSummary},
     books::{BookRecord, BookRecords, ReadWith},
     hub::{Hub, unix_ms},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, Mendable, Revision, Table, codec};
-use tidewater_protocol::name_digest;
+use tidewater_protocol::{name_digest, records::DELIVERY_NOTE};
 use tidewater_report::{Changes, Sighting};
 
 /// By the digest of the session's name, and by serial. So none replaces one that cannot be read just now.
@@ -256,6 +257,16 @@ pub(super) fn note_comparison(
     save(disk, session, serial, Note::Unconfirmed(breaches));
     changes.iter().for_each(|changes| CHANGES.put(disk, &(name_digest(session), serial), changes));
     true
+}
+
+/// Notes that a night has its result, unless the bank has discarded that.
+pub(crate) fn note_delivery(hub: &Hub, result: &ResultSummary) -> Result<(), Problem> {
+    let (key, is_kept) = ((name_digest(&result.name), DELIVERY_NOTE), !is_discarded(hub, result)?);
+    hub.transact(|disk| {
+        if is_kept && !NOTES.contains(disk, &key) {
+            save(disk, &result.name, DELIVERY_NOTE, Note::Delivered);
+        }
+    })
 }
 
 /// Notes a book that came after the seal.

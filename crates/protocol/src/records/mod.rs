@@ -64,7 +64,9 @@ mod wire;
 pub use content::{Amounts, Content, Sealer};
 pub use copied::Copied;
 pub(crate) use follow::max_len;
-pub use piece::{Bucket, Head, Kind, Name, Piece, Spot, Tagged, Version, reader_mark};
+pub use piece::{
+    Bucket, DELIVERY_NOTE, Head, Kind, Name, Piece, Spot, Tagged, Version, reader_mark,
+};
 pub use room::MAX_COPY;
 pub(crate) use serve::answer_from;
 pub use stand_ins::stand_ins;

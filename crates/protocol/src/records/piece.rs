@@ -5,6 +5,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Identity, PublicKey, Signature, codec};
 
+/// The number of the [note](Kind::Note) that a bank makes only once the night has its result.
+pub const DELIVERY_NOTE: u64 = 0;
+
 /// Room for all of an encoded [`Piece`] but its body.
 pub(super) const FRAMING: usize = 512;
 

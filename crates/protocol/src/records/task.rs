@@ -187,9 +187,14 @@ impl Records {
     }
 
     /// A time by which a night had its result, in milliseconds since the Unix epoch, if records show one. A certificate
-    /// has none, but this bank's positions and other banks' discards are recorded only after it.
+    /// has none, but this bank's positions, its note of the delivery and other banks' discards are recorded only after it.
     pub fn had_result_by(&self, night: Bucket, roster: &Roster) -> Option<u64> {
-        let is_later = |head: &&Head| matches!(head.name.kind, Kind::Cells(_) | Kind::LastCells(_));
+        let is_later = |head: &&Head| {
+            matches!(
+                head.name.kind,
+                Kind::Cells(_) | Kind::LastCells(_) | Kind::Note(super::DELIVERY_NOTE)
+            )
+        };
         let own = self.store.own_in(night).filter(is_later).filter(|head| head.len > 0);
         let own = own.map(|head| unix_ms_of(head.version.serial));
         let mut discards = Vec::from_iter(self.discards(night, roster).map(unix_ms_of));

@@ -25,4 +25,6 @@ pub(super) enum Note {
     Layout((Digest, Revision), String),
     /// A book was filed.
     Book(BookRecord),
+    /// The night has its result. The time of this note's record shows how old that is at least.
+    Delivered,
 }

@@ -27,7 +27,9 @@ pub(super) fn book_records<'a>(notes: impl Iterator<Item = &'a Note>) -> BookRec
                 Some(last) => BookRecord { key: Some(key), ..last.clone() },
                 None => continue,
             },
-            Note::Refused(_) | Note::Edition(..) | Note::Unconfirmed(_) => continue,
+            Note::Refused(_) | Note::Edition(..) | Note::Unconfirmed(_) | Note::Delivered => {
+                continue;
+            }
         };
         records.0.push(record);
     }
