@@ -78,7 +78,7 @@ pub struct Holidays {
 
 impl Holidays {
     fn change(self, context: &Context) -> Result<()> {
-        let Some(order) = context.decide(&self.patience, |node| self.which.find(node))? else {
+        let Some(order) = context.decide(&self.patience, |node| unless_lost(self.which.find(node)))?? else {
             return Err(Kind::Invalid.because(no_order(self.which.prefix)));
         };
         // The node takes months and days of one digit too.
@@ -246,9 +246,9 @@ impl SetOrder {
             terms.confirm(context, &preview, &text)?;
             let set = self.numbered.decide(context, |node| {
                 let node = node.clone().allowing_unaggregated(terms.allow_unaggregated);
-                node.replace_schedule(&request, replaces, preview.order)
+                unless_lost(node.replace_schedule(&request, replaces, preview.order))
             });
-            match set {
+            match set.flatten() {
                 Err(error) if code(&error) == Some(Code::Conflict) => {
                     preview =
                         look(&request).ok().filter(|it| it.order != preview.order).ok_or(error)?;
@@ -258,6 +258,14 @@ impl SetOrder {
             }
         };
         context.print(&set, format!("\nThe standing order is set. {}", takes_effect(&set)))
+    }
+}
+
+/// Ends the tries of a request if the disk lacks its order. That calls for a person, so no wait would end by itself.
+fn unless_lost<T>(answer: Result<T, ClientError>) -> Result<Result<T>, ClientError> {
+    match answer {
+        Err(error) if error.code() == Some(Code::NotYet) => Ok(Err(error.into())),
+        answer => answer.map(Ok),
     }
 }
 

@@ -4,7 +4,7 @@ import time
 
 import pytest
 from clock import Clock
-from codes import OUTDATED, REFUSED
+from codes import OUTDATED, REFUSED, UNAVAILABLE
 from consortium import PATIENCE, Consortium, Done, Node, each, order, soon, start
 from relay import relayed
 from releases import NEXT, OWN, Package, stage, switch_to, wait
@@ -49,10 +49,23 @@ def test_an_order_whose_tables_no_member_has_is_named_after_all_else_is_back(
     assert positions(alder, "monday") == positions(birch, "monday")
 
     # The command's own tables make the order whole again, with the layout that it took over.
-    with running(alder, *change_of_tables(consortium)) as repeat:
-        assert soon(lambda: alder.run("recover", "--key", key_of(alder)).returncode == 0, PATIENCE)
-        assert repeat.wait(PATIENCE) == 0
+    assert alder.run(*change_of_tables(consortium)).returncode in (0, UNAVAILABLE)
+    assert soon(lambda: alder.run("recover", "--key", key_of(alder)).returncode == 0, PATIENCE)
+    alder.ok(*change_of_tables(consortium))
     assert "gross" in alder.ok("schedule", "show")
+
+
+def test_no_change_of_a_lost_order_waits_for_a_person_to_run_recover(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = consortium.found()
+    alder.ok(*order("night", CUTOFF), *consortium.clearing)
+    wipe(alder)
+    moved = [*order("night", CUTOFF + HOUR), *consortium.clearing]
+    for command in moved, ["schedule", "holidays", "night", "--add", "2040-12-25"]:
+        done = alder.run(*command, "--timeout", 60)
+        assert done.returncode == UNAVAILABLE and "tidewater recover" in done.stderr, done
+    alder.ok(*moved, "--revision", 2)
 
 
 def test_an_order_outlasts_a_disk_that_is_lost_while_its_long_tables_change(

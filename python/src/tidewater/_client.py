@@ -223,7 +223,8 @@ class Client(Control):
             _warn(preview)
             shown = preview.get("order")
             try:
-                return dict(decide(f"{path}&order={shown}", request))
+                # The disk may lack the bank's order, and no wait brings that back.
+                return dict(decide(f"{path}&order={shown}", request, ends_on=(NotYetError,)))
             except RefusedError as error:
                 # If the request now comes to another order, that one is judged afresh.
                 if error.code != "conflict" or (preview := look()).get("order") == shown:

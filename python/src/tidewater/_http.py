@@ -124,10 +124,11 @@ class Line:
         *,
         revision: int | None = None,
         timeout: float | None = None,
+        ends_on: tuple[type[UnavailableError], ...] = (),
     ) -> Any:
         """Sends a decision, again and again until the ledger has it or refuses it."""
         return self._repeat(
-            lambda line, left: line._post(method, path, body, revision, left), timeout
+            lambda line, left: line._post(method, path, body, revision, left), timeout, ends_on
         )
 
     def revoke(self, name: str, path: str, revision: int | None, timeout: float | None) -> None:
@@ -165,7 +166,12 @@ class Line:
         target = f"{path}wait_s={min(left, _POLL_S):.3f}"
         return json.loads(self._send(method, target, body, {}) or b"null")
 
-    def _repeat(self, attempt: Callable[[Line, float], Any], timeout: float | None) -> Any:
+    def _repeat(
+        self,
+        attempt: Callable[[Line, float], Any],
+        timeout: float | None,
+        ends_on: tuple[type[UnavailableError], ...] = (),
+    ) -> Any:
         """A node that has never answered has nothing to wait for."""
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         has_answered = False
@@ -177,7 +183,7 @@ class Line:
                 raise TidewaterError("the answer is not a Tidewater node's") from None
             except UnavailableError as error:
                 has_answered |= isinstance(error, _Busy)
-                if not has_answered:
+                if not has_answered or isinstance(error, ends_on):
                     raise
                 if time.monotonic() >= deadline:
                     raise TimeoutError(f"after {timeout} s: {error}") from error
