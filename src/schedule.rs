@@ -78,7 +78,9 @@ pub struct Holidays {
 
 impl Holidays {
     fn change(self, context: &Context) -> Result<()> {
-        let Some(order) = context.decide(&self.patience, |node| unless_lost(self.which.find(node)))?? else {
+        let Some(order) =
+            context.decide(&self.patience, |node| unless_lost(self.which.find(node)))??
+        else {
             return Err(Kind::Invalid.because(no_order(self.which.prefix)));
         };
         // The node takes months and days of one digit too.

@@ -25,6 +25,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [books-saved-figures-outdated-wrongly](books-saved-figures-outdated-wrongly.md) | A refused book erased an interrupted night's figures, and a restored node filed them over a later book |
 | [books-third-lost-disk-loses-receipts](books-third-lost-disk-loses-receipts.md) | Of three disks lost in turn, the third lost its receipts for good |
 | [books-w2-8-restored-node-answered-from-its-backup](books-w2-8-restored-node-answered-from-its-backup.md) | A restored node called a corrected draft accepted, and said that it had no results |
+| [change-of-a-lost-order-waited-for-ever](change-of-a-lost-order-waited-for-ever.md) | After a lost disk, `schedule set` waited for ever |
 | [change-under-constant-restarts](change-under-constant-restarts.md) | A change of roster under constant restarts took ten times as long as in 0.2.0 |
 | [clear-is-never-logged](clear-is-never-logged.md) | A `schedule clear` was forgotten before the log had it |
 | [clients-1-book-filed-under-other-catalogue](clients-1-book-filed-under-other-catalogue.md) | A book was filed under another catalogue than it was read with |
@@ -225,6 +226,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [reader-kept-its-approval-of-an-older-night](reader-kept-its-approval-of-an-older-night.md) | A reader opened on the night before, by approvals that had gone stale |
 | [reader-took-nights-by-their-names](reader-took-nights-by-their-names.md) | A reader took the morning's night, or tomorrow's |
 | [resent-book-lost-its-layout-with-new-terms](resent-book-lost-its-layout-with-new-terms.md) | A change of terms had a waiting job's book read with tomorrow's layout |
+| [retry-in-a-new-folder-took-the-next-night](retry-in-a-new-folder-took-the-next-night.md) | A daily job's retry in a new `--out` filed into the next night |
 | [rosters-absent-node-lengthens-a-held-night](rosters-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
 | [rosters-change-drops-very-many-nights](rosters-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
 | [change-waits-for-an-absent-member](change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |

@@ -6,6 +6,8 @@
 
 **Cause.** It takes the publication from the list of nights, which new terms clear.
 
-**Fix.** In part. The ledger keeps the last night's tables across new terms. If those build that night's very job, the node notes their publication. It counts as outdated if any newer one exists by then, which errs towards the warning. Earlier nights need the ledger to keep its list, which is a new rule, and so are known issue 300.
+**Fix.** The ledger keeps an entry for each of a series' last 400 opened nights, whatever its terms. Version 0.6.1 could only rebuild the last night's from its tables, which left known issue 300, and that code is gone.
 
-**Test.** `test_a_bank_that_was_down_is_warned_of_older_tables_after_new_terms`. The next test is expected to fail.
+**Tests.** `test_a_bank_that_was_down_is_warned_of_older_tables_after_new_terms` and `test_so_is_a_bank_that_was_down_for_two_nights`.
+
+**Cost.** Up to 50 KB in each series' state.

@@ -6,6 +6,8 @@
 
 **Cause.** The ledger has only today's list, and the node applied it to the past.
 
-**Not fixed.** It is known issue 302. A fix inside each node made the two versions approve different terms, so that a roster with two of each opened nothing. It was undone, and the ledger must keep this in the next release. [The options](../nights-keep-their-own.md).
+**Fix.** It was known issue 302, since a fix inside each node made banks approve different terms. In release 8 the ledger keeps each day that leaves the list, until more than t banks say that it is still to come. [The options](../nights-keep-their-own.md).
 
-**Test.** `test_a_holiday_that_has_passed_stays_one_under_a_list_that_lacks_it`.
+**Tests.** `test_a_holiday_that_has_passed_stays_one_under_a_list_that_lacks_it` and `a_holiday_that_leaves_the_list_stays_unless_an_honest_bank_says_that_it_is_to_come`.
+
+**Cost.** One vote from each bank when a future holiday is withdrawn, and up to 1,000 days in each series' state.

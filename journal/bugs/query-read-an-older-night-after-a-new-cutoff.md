@@ -6,6 +6,8 @@
 
 **Cause.** Only the order knows of a night that nobody approved, and any change of its cut-off or days made it forget all before that moment.
 
-**Not fixed.** It is known issue 301. A fix inside each node made the two versions approve different terms, so that a roster with two of each opened nothing. It was undone, and the ledger must keep this in the next release. [The options](../nights-keep-their-own.md).
+**Fix.** It was known issue 301, since a fix inside each node made banks approve different terms. In release 8 each bank tells the ledger of the nights that its order has missed, and the word of more than t counts for all. [The options](../nights-keep-their-own.md).
 
-**Test.** `test_a_query_reads_no_older_night_in_place_of_one_that_was_missed_under_another_cutoff`.
+**Tests.** `test_a_query_reads_no_older_night_in_place_of_one_that_was_missed_under_another_cutoff` and `test_banks_with_different_pasts_agree_on_a_night_that_was_missed`.
+
+**Cost.** One decision from each bank for each missed night, and none for a night that opens in time.
