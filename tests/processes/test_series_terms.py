@@ -380,7 +380,7 @@ def test_an_order_takes_nothing_from_one_that_the_disk_has_lost(series: Series) 
     bare = [*order("n", CUTOFF, 60, None), *consortium.clearing, "--revision", 9, "--timeout", 5]
     for more in ([], ["--layout", LAYOUT, "--disclose", "alerts", "--until-agreed"]):
         done = alder.run(*bare, *more)
-        assert done.returncode == 5 and "tidewater recover" in done.stderr, done
+        assert done.returncode == 3 and "tidewater recover" in done.stderr, done
     recover(alder)
     assert alder.json(*bare[:-2])["has_layout"]
 

@@ -26,6 +26,8 @@ use tokio::time::{Instant, timeout};
 const RETRY: Duration = Duration::from_secs(1);
 /// How far this node may be behind the one that has told the publisher.
 const LAG: Duration = Duration::from_secs(10);
+/// Why a member does not say what is in force.
+pub(crate) const NO_QUORUM: &str = "this member has yet to hear from a quorum";
 
 impl NodeView {
     /// The prefixes that a key publishes for, by the terms in force or by this bank's own orders.
@@ -109,6 +111,13 @@ pub(crate) struct WhichNight {
     session: Option<String>,
     /// Whether to name the banks and filers that have no receipt for it.
     missing: Option<bool>,
+}
+
+impl WhichNight {
+    /// Whether it is the plain question with which a publisher awaits the outcome of a publication.
+    pub fn asks_for_outcome(&self) -> bool {
+        self.session.is_none() && self.missing.is_none()
+    }
 }
 
 /// A series, with one of its nights. That is the last one to have been due, unless another is named.
@@ -227,31 +236,24 @@ pub(crate) async fn carry(
 
 /// Waits until this node's ledger has all that any member's has now. A member cannot otherwise tell that it is cut off
 /// or behind, and would call a publication in force that the others have replaced.
-pub(crate) async fn refresh(hub: &Hub, prefix: &str, wait: Duration) -> Result<(), Problem> {
+pub(crate) async fn refresh(hub: &Hub, prefix: &str) -> Result<(), Problem> {
     let number = u64::from_le_bytes(*fresh_entropy().first_chunk().expect("it is longer"));
     let is_back = |view: &NodeView| {
         let own = |service: &Service| view.engine.series.echoes.get(&service.identity.me);
         view.service().ok().and_then(|service| own(service)) == Some(&number)
     };
-    let echo = async {
-        let _alone = hub.recent.echoing.lock().await;
-        while !hub.has_ended() {
-            if let Ok(service) = hub.view().service() {
-                service.check_membership()?;
-                // It is cast again if the engine is between two rosters, or has yet to catch up.
-                drop(
-                    service.command(Command::Cast(prefix.into(), Vote::Echo(number)).into()).await,
-                );
-            }
-            let view = hub.view_when(RETRY, is_back).await;
-            if is_back(&view) {
-                return Ok(());
-            }
+    let _alone = hub.recent.echoing.lock().await;
+    while !hub.has_ended() {
+        if let Ok(service) = hub.view().service() {
+            service.check_membership()?;
+            // It is cast again if the engine is between two rosters, or has yet to catch up.
+            drop(service.command(Command::Cast(prefix.into(), Vote::Echo(number)).into()).await);
         }
-        Err(Problem::interrupted())
-    };
-    let silence = |_| Problem::new(Code::Unavailable, "this member has heard from no quorum");
-    timeout(wait.max(RETRY), echo).await.map_err(silence)?
+        if is_back(&hub.view_when(RETRY, is_back).await) {
+            return Ok(());
+        }
+    }
+    Err(Problem::interrupted())
 }
 
 /// Repeats `act` until the ledger shows an outcome. No disk keeps these votes: they are safe to repeat, and
@@ -264,7 +266,8 @@ async fn insist<F: Future<Output = Result<(), Problem>>>(
     outcome: impl Fn(&SeriesState) -> Option<Result<(), Problem>>,
 ) -> Result<(), Problem> {
     let deadline = Instant::now() + wait;
-    refresh(hub, prefix, wait).await?;
+    let silence = |_| Problem::new(Code::Unavailable, NO_QUORUM);
+    timeout(wait.max(RETRY), refresh(hub, prefix)).await.map_err(silence)??;
     let outcome = |view: &NodeView| outcome(&view.series_state(prefix).ok()?);
     loop {
         let cause = match act().await {

@@ -99,6 +99,7 @@ impl Listener {
             results: Default::default(),
             rations: Default::default(),
             publishers: Default::default(),
+            echoes: Default::default(),
             uploads: places::Places::new(PLACES),
             downloads: places::Places::new(PLACES),
             copies: places::Places::new(PLACES / 8),

@@ -34,6 +34,8 @@ pub(super) struct Reception {
     pub readers: watch::Sender<KnownReaders>,
     pub results: AtHand<Readable>,
     pub rations: Rations,
+    /// For each publisher, the task that [refreshes](crate::publications::refresh) the ledger after its last publication.
+    pub echoes: std::sync::Mutex<std::collections::BTreeMap<PublicKey, tokio::task::AbortHandle>>,
     /// Lets each publisher send one publication at a time, which bounds their memory.
     pub publishers:
         std::sync::Mutex<std::collections::HashMap<PublicKey, Arc<tokio::sync::Mutex<()>>>>,

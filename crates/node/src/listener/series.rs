@@ -17,13 +17,12 @@ use tidewater_protocol::{
     MAX_TABLES,
     series::{Document, Signed},
 };
+use tokio::task::AbortHandle;
 
 /// Room for a publication's signature and holidays.
 const HEAD_BYTES: usize = 4 << 10;
 /// The largest tables take this long at 1 Mbit/s.
 const PATIENCE: Duration = Duration::from_secs(600);
-/// How long a publication waits for a round of the log. Its sender takes a longer silence for a broken connection.
-const QUORUM_PATIENCE: Duration = Duration::from_secs(50);
 
 impl Guest {
     fn check_series(&self, prefix: &str) -> Result<(), Problem> {
@@ -39,6 +38,12 @@ pub(super) async fn state(
     Query(which): Query<WhichNight>,
 ) -> Result<Json<SeriesState>, Problem> {
     guest.check_series(&prefix)?;
+    let is_stale = |echo: &AbortHandle| !echo.is_finished();
+    if which.asks_for_outcome()
+        && guest.desk.echoes.lock().expect("not poisoned").get(&guest.key).is_some_and(is_stale)
+    {
+        return Err(Problem::new(Code::Unavailable, publications::NO_QUORUM));
+    }
     publications::state(&guest.desk.hub, &prefix, which).await.map(Json)
 }
 
@@ -76,8 +81,12 @@ pub(super) async fn take(
     let body = to_bytes(body, HEAD_BYTES + most).await.map_err(broken)?;
     let (signed, tables) = codec::decode_prefix::<Signed>(&body)
         .ok_or_else(|| Problem::invalid("this is no publication"))?;
-    // Its sender goes by what this member says next.
-    publications::refresh(&guest.desk.hub, &prefix, QUORUM_PATIENCE).await?;
     publications::carry(&guest.desk.hub, &prefix, signed, Document(body.slice_ref(tables))).await?;
+    // Its sender goes by what this member says next.
+    let hub = guest.desk.hub.clone();
+    let echo =
+        tokio::spawn(async move { publications::refresh(&hub, &prefix).await }).abort_handle();
+    let earlier = guest.desk.echoes.lock().expect("not poisoned").insert(guest.key, echo);
+    earlier.inspect(AbortHandle::abort);
     Ok(StatusCode::ACCEPTED)
 }
