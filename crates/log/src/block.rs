@@ -5,6 +5,7 @@ use crate::Config;
 use crate::parcel::Label;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use tidewater_base::{Committee, Digest, Identity, Party, PartySet, Signature, codec};
 
@@ -116,6 +117,16 @@ impl Body {
     pub(crate) fn parent_slots(&self) -> impl Iterator<Item = (u64, Party)> {
         let lags = self.lags.iter().enumerate().filter(|(_, lag)| **lag != 0);
         lags.map(|(author, lag)| (self.round - u64::from(*lag), author))
+    }
+
+    /// `[d]`: the authors of the parents d+1 rounds back.
+    pub(crate) fn parents_by_lag(&self) -> SmallVec<[PartySet; 2]> {
+        let longest = self.lags.iter().copied().max().unwrap_or(0);
+        let mut sets: SmallVec<[_; 2]> = SmallVec::from_elem(PartySet::default(), longest.into());
+        for (author, lag) in self.lags.iter().enumerate().filter(|(_, lag)| **lag != 0) {
+            sets[usize::from(*lag) - 1].insert(author);
+        }
+        sets
     }
 
     /// The rules that need no other block.

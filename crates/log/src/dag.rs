@@ -3,6 +3,7 @@
 use crate::block::{Block, Body, Hinted, MAX_LAG, parents_digest, parties};
 use crate::parcel::Label;
 use bytes::Bytes;
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
 use tidewater_base::{Committee, Digest, Party, PartySet};
 
@@ -22,11 +23,23 @@ pub struct DagNode {
     /// The block. Its hints name exactly the parents that were not the first to arrive in their
     /// slot.
     pub stored: Hinted,
+    /// `[d]`: the authors of its parents d+1 rounds back.
+    parents: SmallVec<[PartySet; 2]>,
 }
 
 impl DagNode {
     pub fn body(&self) -> &Body {
         &self.stored.block.body
+    }
+
+    /// The authors of its parents, by round.
+    fn parent_authors(&self) -> impl Iterator<Item = (u64, PartySet)> {
+        (1..self.body().round).rev().zip(self.parents.iter().copied())
+    }
+
+    /// The authors whose blocks it names by hints.
+    fn hinted(&self) -> PartySet {
+        self.stored.hints.keys().copied().collect()
     }
 }
 
@@ -169,11 +182,39 @@ impl Dag {
         }
     }
 
-    /// A block's parents above the horizon, each with its author, in author order.
-    pub fn parents(&self, place: DagPlace) -> impl Iterator<Item = (Party, DagPlace)> {
-        let stored = &self.node(place).stored;
-        let slots = stored.block.body.parent_slots();
-        slots.filter_map(move |(round, author)| Some((author, self.named(stored, round, author)?)))
+    /// A block's parents above the horizon, each with its author, in author order. It leaves out the first
+    /// blocks of the authors that are `known` for their round, so that a walk need not meet each n times.
+    pub fn new_parents(
+        &self,
+        place: DagPlace,
+        known: impl Fn(u64) -> PartySet,
+    ) -> Vec<(Party, DagPlace)> {
+        let node = self.node(place);
+        let new = node.parent_authors().map(|(round, authors)| authors - known(round));
+        let authors = new.fold(node.hinted(), |all, authors| all | authors);
+        authors.iter().filter_map(|author| Some((author, self.parent(place, author)?))).collect()
+    }
+
+    /// A block's parents in one earlier round: the authors whose first blocks it points at, and the forks.
+    pub fn split_parents(
+        &self,
+        place: DagPlace,
+        round: u64,
+    ) -> (PartySet, impl Iterator<Item = (Party, DagPlace)>) {
+        let node = self.node(place);
+        let authors = node.parents.get((place.round - round - 1) as usize).copied();
+        let authors = authors.unwrap_or_default();
+        let forks = node.stored.hints.iter().filter(move |(author, _)| authors.contains(**author));
+        let forks = forks.filter_map(move |(author, it)| Some((*author, self.find(round, it)?)));
+        (authors - node.hinted(), forks)
+    }
+
+    /// The indices of a block's parents in one earlier round above the horizon.
+    pub fn parents_in(&self, place: DagPlace, round: u64) -> impl Iterator<Item = usize> {
+        let slots = self.round(round).map_or(&[][..], |round| &round.first);
+        let (firsts, forks) = self.split_parents(place, round);
+        let firsts = firsts.iter().filter_map(|author| slots.get(author)?.as_ref());
+        firsts.map(|(index, _)| *index).chain(forks.map(|(_, fork)| fork.index))
     }
 
     /// A block's parent by one author, if it has one above the horizon.
@@ -209,20 +250,25 @@ impl Dag {
         let first = first.max(self.horizon);
         let mut reached: Vec<Vec<bool>> =
             (first..=self.top()).map(|round| vec![false; self.nodes(round).len()]).collect();
-        let mut reach = |place: DagPlace, found: &mut Vec<DagPlace>| {
-            let Some(depth) = place.round.checked_sub(first) else { return };
-            let is_reached = &mut reached[depth as usize][place.index];
-            if !*is_reached {
-                *is_reached = true;
-                found.push(place);
-            }
-        };
+        // By round: the authors whose first block is reached.
+        let mut firsts = vec![PartySet::default(); reached.len()];
+        let depth = |round: u64| round.checked_sub(first).map(|depth| depth as usize);
+        let everyone = self.committee.all();
         let mut found = Vec::new();
-        roots.into_iter().for_each(|root| reach(root, &mut found));
-        let mut next = 0;
-        while let Some(&place) = found.get(next) {
-            self.parents(place).for_each(|(_, parent)| reach(parent, &mut found));
-            next += 1;
+        let mut met = Vec::from_iter(roots);
+        for next in 0.. {
+            for place in met.drain(..) {
+                let Some(depth) = depth(place.round) else { continue };
+                let author = self.node(place).body().author;
+                if self.first(place.round, author) == Some(place) {
+                    firsts[depth].insert(author);
+                }
+                let was_reached = std::mem::replace(&mut reached[depth][place.index], true);
+                found.extend((!was_reached).then_some(place));
+            }
+            let Some(&place) = found.get(next) else { break };
+            let known = |round| depth(round).map_or(everyone, |depth| firsts[depth]);
+            met.extend(self.new_parents(place, known).into_iter().map(|(_, parent)| parent));
         }
         found.sort_unstable();
         found
@@ -303,7 +349,8 @@ impl Dag {
             entry.parcel_senders.insert(author);
         }
         self.added += 1;
-        entry.nodes.push(DagNode { digest, stored });
+        let parents = stored.block.body.parents_by_lag();
+        entry.nodes.push(DagNode { digest, stored, parents });
         entry.by_digest.insert(digest, place.index);
         entry.first[author].get_or_insert((place.index, digest));
         if entry.authors.contains(author) {

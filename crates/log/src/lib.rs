@@ -65,7 +65,6 @@
 
 mod api;
 mod baggage;
-mod bits;
 mod block;
 pub mod coin;
 mod dag;

@@ -306,6 +306,11 @@ impl Cursor {
         }
     }
 
+    /// The authors, of `everyone`, whose slots of a round that has begun are ordered or too old to be.
+    fn closed(&self, round: u64, everyone: PartySet) -> PartySet {
+        self.ordered.get((self.begun() - round) as usize).map_or(everyone, |round| round.authors)
+    }
+
     /// Adds a block to `blocks`, unless its slot is ordered already or too old to be.
     fn claim(&mut self, place: DagPlace, author: Party, blocks: &mut Vec<DagPlace>) {
         let age = (self.begun() - place.round) as usize;
@@ -323,11 +328,12 @@ impl Cursor {
         for place in taken {
             self.claim(place, dag.node(place).body().author, &mut blocks);
         }
+        let everyone = dag.committee().all();
         let mut next = 0;
         while let Some(&place) = blocks.get(next) {
             let body = dag.node(place).body();
             let horizon = horizon_after(self.begun());
-            for (author, parent) in dag.parents(place) {
+            for (author, parent) in dag.new_parents(place, |round| self.closed(round, everyone)) {
                 self.claim(parent, author, &mut blocks);
             }
             next += 1;

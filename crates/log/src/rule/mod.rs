@@ -26,6 +26,7 @@
 //! scheduler have every slot skipped, so anchors never use it. The same slot may get different fates
 //! under different patiences: each is an agreement of its own.
 
+mod fates;
 mod poll;
 
 use crate::dag::{Dag, DagPlace};

@@ -1,7 +1,7 @@
 //! Counts what the blocks of five rounds say about one question.
 
+use super::fates::Fates;
 use super::{Question, REACH};
-use crate::bits::Bits;
 use crate::dag::{Dag, DagPlace};
 use std::collections::BTreeMap;
 use tidewater_base::{Party, PartySet};
@@ -9,42 +9,12 @@ use tidewater_base::{Party, PartySet};
 /// The rounds that count: those that back a fate, and one more to certify it.
 const DEPTHS: usize = REACH + 1;
 
-/// Numbers the fates of one round's slots, so that a set of them is a few words. Those below n skip
-/// that author's slot, and the others take a block.
-#[derive(Clone, Copy)]
-struct FateNumbers<'a> {
-    dag: &'a Dag,
-    round: u64,
-}
-
-impl FateNumbers<'_> {
-    fn count(self) -> usize {
-        self.dag.committee().n + self.dag.nodes(self.round).len()
-    }
-
-    fn taking(self, block: DagPlace) -> usize {
-        self.dag.committee().n + block.index
-    }
-
-    fn block(self, fate: usize) -> Option<DagPlace> {
-        let index = fate.checked_sub(self.dag.committee().n)?;
-        Some(DagPlace { round: self.round, index })
-    }
-
-    /// The author of each fate's slot.
-    fn authors(self) -> Vec<Party> {
-        let of_blocks = self.dag.nodes(self.round).iter().map(|node| node.body().author);
-        (0..self.dag.committee().n).chain(of_blocks).collect()
-    }
-}
-
-/// One block's part in a poll, as sets of fates. It covers the slots that were open when it was read.
-#[derive(Default)]
+/// One block's part in a poll. It covers the slots that were open when it was read.
 struct Ballot {
-    /// The blocks in its history.
-    seen: Bits,
-    certified: Bits,
-    backed: Bits,
+    /// For each slot, the one block in its history, or a skip if it has two.
+    seen: Fates,
+    certified: Fates,
+    backed: Fates,
 }
 
 /// The blocks of one later round.
@@ -52,8 +22,8 @@ struct Ballot {
 struct RoundTally {
     /// In the DAG's order.
     ballots: Vec<Ballot>,
-    /// By fate: the authors that certify it.
-    certifiers: Vec<PartySet>,
+    /// By author: what any of its blocks certifies.
+    certified: Vec<Fates>,
 }
 
 pub struct SlotPoll {
@@ -89,99 +59,79 @@ impl SlotPoll {
 
     /// Reads the blocks that have come since the last call, parents first, until no slot is open.
     pub fn count(&mut self, dag: &Dag) {
-        let fates = FateNumbers { dag, round: self.question.round };
+        let committee = dag.committee();
         for depth in 0..DEPTHS {
             let round = self.question.round + 1 + depth as u64;
             let unread = self.tallies[depth].ballots.len()..dag.nodes(round).len();
             if unread.is_empty() || !self.is_open() {
                 continue;
             }
-            let authors = fates.authors();
-            self.tallies[depth].certifiers.resize(fates.count(), PartySet::default());
-            for index in unread {
-                let place = DagPlace { round, index };
-                let ballot = self.read(dag, place, &authors);
-                for fate in ballot.certified.iter() {
-                    let certifiers = &mut self.tallies[depth].certifiers[fate];
-                    certifiers.insert(dag.node(place).body().author);
-                    if certifiers.len() >= dag.committee().quorum() {
-                        self.close(authors[fate], fates.block(fate));
-                    }
-                }
-                self.tallies[depth].ballots.push(ballot);
+            self.tallies[depth].certified.resize(committee.n, Fates::default());
+            for place in unread.map(|index| DagPlace { round, index }) {
+                let ballot = self.read(dag, place);
+                let tally = &mut self.tallies[depth];
+                let by_author = &mut tally.certified[dag.node(place).body().author];
+                *by_author = Fates::join([&*by_author, &ballot.certified]);
+                tally.ballots.push(ballot);
+            }
+            let authors = dag.authors(round);
+            if depth > 0 && authors.len() >= committee.quorum() {
+                let certified = &self.tallies[depth].certified;
+                let certified = Vec::from_iter(authors.iter().map(|author| &certified[author]));
+                self.close(dag, Fates::common(self.open, committee.quorum(), &certified));
             }
         }
     }
 
-    fn close(&mut self, author: Party, taken: Option<DagPlace>) {
-        if self.open.contains(author) {
-            self.open.remove(author);
-            self.taken.extend(taken.map(|block| (author, block)));
-        }
+    /// Gives these fates to the slots that have none.
+    fn close(&mut self, dag: &Dag, fates: Fates) {
+        let fates = fates.of(self.open);
+        self.taken.extend(fates.taken(dag, self.question.round));
+        self.open = self.open - fates.authors();
     }
 
-    fn ballot(&self, place: DagPlace) -> &Ballot {
-        let depth = (place.round - self.question.round - 1) as usize;
-        &self.tallies[depth].ballots[place.index]
+    /// The ballots of a round after the slots'.
+    fn ballots(&self, round: u64) -> &[Ballot] {
+        &self.tallies[(round - self.question.round - 1) as usize].ballots
     }
 
-    /// Works out a block's ballot from its parents'. `authors` has the author of each fate's slot.
-    fn read(&self, dag: &Dag, place: DagPlace, authors: &[Party]) -> Ballot {
-        let fates = FateNumbers { dag, round: self.question.round };
-        let mut ballot = Ballot::default();
-        let mut inherited = Bits::default();
-        let mut backings = Vec::with_capacity(dag.committee().n);
-        for (_, parent) in dag.parents(place).filter(|(_, parent)| parent.round >= fates.round) {
-            if parent.round == fates.round {
-                ballot.seen.insert(fates.taking(parent));
-                continue;
-            }
-            let theirs = self.ballot(parent);
-            ballot.seen.add_all(&theirs.seen);
-            if parent.round + 1 == place.round {
-                inherited.add_all(&theirs.certified);
-                backings.push(&theirs.backed);
-            }
+    /// Works out a block's ballot from its parents'.
+    fn read(&self, dag: &Dag, place: DagPlace) -> Ballot {
+        let Question { round, authors, patience, haste } = self.question;
+        let mut parents = Vec::new();
+        let mut earlier = 0;
+        for between in round + 1..place.round {
+            let ballots = self.ballots(between);
+            earlier = parents.len();
+            parents.reserve(ballots.len().min(dag.committee().n));
+            dag.parents_in(place, between).for_each(|index| parents.push(&ballots[index]));
         }
-        let quorum = dag.committee().quorum();
-        if backings.len() >= quorum {
-            let open: Bits =
-                (0..authors.len()).filter(|it| self.open.contains(authors[*it])).collect();
-            ballot.certified = open.common_to(quorum, &backings);
-        }
+        let previous = &parents[earlier..];
 
-        // By author. A skip's number is the author's own.
-        let mut backed: Vec<Option<usize>> = vec![None; dag.committee().n];
-        for fate in ballot.seen.iter() {
-            let author = authors[fate];
-            let is_forked = backed[author].is_some();
-            backed[author] = Some(if is_forked { author } else { fate });
-        }
+        let (firsts, forks) = dag.split_parents(place, round);
+        let pointed_at = Fates::taking(firsts, forks.collect());
+        let seen = Fates::join(parents.iter().map(|it| &it.seen).chain([&pointed_at])).of(authors);
+        let inherited = Fates::join(previous.iter().map(|it| &it.certified));
+        let backings = Vec::from_iter(previous.iter().map(|it| &it.backed));
+        let certified = Fates::common(self.open, dag.committee().quorum(), &backings);
+
         // Closed slots count too. Which are closed by now differs from party to party.
-        let lacking =
-            self.question.authors.iter().filter(|author| backed[*author].is_none()).count();
-        let is_hasty = self.question.haste.is_some_and(|haste| lacking >= haste);
+        let lacking = authors - seen.authors();
+        let is_hasty = haste.is_some_and(|haste| lacking.len() >= haste);
+        let is_time_up = is_hasty || place.round - round >= patience as u64;
+        let given_up = Fates::skipping(if is_time_up { lacking } else { PartySet::default() });
         // A certificate overrides what the history suggests, and the block's own overrides a parent's.
-        for fate in inherited.iter().chain(ballot.certified.iter()) {
-            backed[authors[fate]] = Some(fate);
-        }
-        let is_time_up = is_hasty || place.round - fates.round >= self.question.patience as u64;
-        let choice = |author: Party| backed[author].or(is_time_up.then_some(author));
-        ballot.backed = self.open.iter().filter_map(choice).collect();
-        ballot
+        let backed = certified.clone().or(inherited).or(seen.clone()).or(given_up);
+        Ballot { seen, certified, backed }
     }
 
     /// Decides the open slots by the latest certificates in the anchor's history. Some must be open
     /// after a count.
     pub fn settle(&mut self, dag: &Dag, anchor: DagPlace) {
-        let fates = FateNumbers { dag, round: self.question.round };
-        let authors = fates.authors();
-        let last = fates.round + DEPTHS as u64;
+        let last = self.question.round + DEPTHS as u64;
         let history = dag.history([anchor], last - 1);
         for place in history.into_iter().rev().filter(|place| place.round <= last) {
-            for fate in self.ballot(place).certified.clone().iter() {
-                self.close(authors[fate], fates.block(fate));
-            }
+            self.close(dag, self.ballots(place.round)[place.index].certified.clone());
         }
         self.open = PartySet::default();
     }
