@@ -175,10 +175,10 @@ impl Dag {
         self.newest[author].map_or(0, |place| place.round)
     }
 
-    fn first_digest(&self, round: u64, author: Party) -> Option<Digest> {
+    fn first_digest(&self, round: u64, author: Party) -> Option<&Digest> {
         match self.round(round) {
-            Some(round) => round.first[author].map(|(_, digest)| digest),
-            None => self.stumps.get(&(round, author)).copied(),
+            Some(round) => round.first[author].as_ref().map(|(_, digest)| digest),
+            None => self.stumps.get(&(round, author)),
         }
     }
 
@@ -280,6 +280,13 @@ impl Dag {
         let mut kept = BTreeMap::new();
         for (round, author) in hinted.block.body.parent_slots() {
             let first = self.first_digest(round, author);
+            if hinted.hints.is_empty()
+                && let Some(first) = first
+            {
+                digests.push(*first);
+                continue;
+            }
+            let first = first.copied();
             let gap = if round < self.horizon { Gap::Hints } else { Gap::Parent(round, author) };
             let digest = hinted.hints.get(&author).copied().or(first).ok_or(gap)?;
             if Some(digest) != first {
@@ -366,11 +373,13 @@ impl Dag {
     /// A block with hints for its parents in known forks, by `suspects`, or below `their_horizon`.
     pub fn export(&self, place: DagPlace, suspects: PartySet, their_horizon: u64) -> Hinted {
         let Hinted { block, hints } = &self.node(place).stored;
-        let doubtful = block.body.parent_slots().filter(|&(round, author)| {
-            round < their_horizon || (suspects | self.forkers(round)).contains(author)
+        let doubtful = self.node(place).parent_authors().flat_map(|(round, authors)| {
+            let doubted =
+                if round < their_horizon { authors } else { suspects | self.forkers(round) };
+            (authors & doubted).iter().map(move |author| (round, author))
         });
         let firsts = doubtful
-            .filter_map(|(round, author)| Some((author, self.first_digest(round, author)?)));
+            .filter_map(|(round, author)| Some((author, *self.first_digest(round, author)?)));
         Hinted { block: Block::clone(block), hints: firsts.chain(hints.clone()).collect() }
     }
 

@@ -92,7 +92,7 @@ impl Pull {
                 break;
             }
             let hinted = dag.export(place, self.forkers, self.horizon);
-            size += codec::encode(&hinted).len();
+            size += codec::encoded_len(&hinted);
             answer.blocks.push(hinted);
         }
         (answer, history.len() * WALK_COST)

@@ -2,8 +2,7 @@
 //! under two bits for each, where a byte for each would be the largest part of an empty block.
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-use std::iter::repeat_n;
+use serde::{Deserialize, Deserializer, Serializer, de::Error};
 use tidewater_base::MAX_PARTIES;
 
 /// The lags with the shortest codes. Every other lag is its own rank.
@@ -12,14 +11,23 @@ const COMMONEST: [u8; 3] = [1, 2, 0];
 /// Each lag becomes as many zeros as its rank, and then a one.
 pub fn serialize<S: Serializer>(lags: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
     let rank = |lag: u8| COMMONEST.iter().position(|common| *common == lag).unwrap_or(lag.into());
-    let bits: Vec<u8> = lags.iter().flat_map(|lag| repeat_n(0, rank(*lag)).chain([1])).collect();
-    let pack = |bits: &[u8]| bits.iter().rev().fold(0, |byte, bit| byte << 1 | bit);
-    bits.chunks(8).map(pack).collect::<Bytes>().serialize(serializer)
+    let (mut packed, mut byte, mut used) = (Vec::with_capacity(lags.len() / 2), 0u8, 0);
+    for lag in lags {
+        used += rank(*lag);
+        while used >= 8 {
+            packed.push(std::mem::take(&mut byte));
+            used -= 8;
+        }
+        byte |= 1 << used;
+        used += 1;
+    }
+    packed.extend((used > 0).then_some(byte));
+    serializer.serialize_bytes(&packed)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
     let packed = Bytes::deserialize(deserializer)?;
-    let mut lags = Vec::new();
+    let mut lags = Vec::with_capacity(MAX_PARTIES.min(8 * packed.len()));
     let mut rank = 0u8;
     for is_end in packed.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1)) {
         if !is_end {
@@ -37,6 +45,7 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use serde::Serialize;
     use tidewater_base::codec;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]

@@ -63,7 +63,7 @@ impl WantRounds {
             let places = (0..dag.nodes(round).len()).map(|index| DagPlace { round, index });
             for place in places.filter(is_wanted) {
                 let hinted = dag.export(place, self.forkers, self.horizon);
-                size += codec::encode(&hinted).len();
+                size += codec::encoded_len(&hinted);
                 if size > room {
                     // Part of a round is better than nothing, but worse than asking for it again.
                     if earlier > 0 {
