@@ -226,15 +226,18 @@ impl Dag {
 
     /// The parcels that a block pledges, but for those that parents below round `first` name.
     pub fn pledges(&self, place: DagPlace, first: u64) -> impl Iterator<Item = &Label> {
-        let body = self.node(place).body();
-        let earlier =
-            (place.round.saturating_sub(MAX_LAG)..place.round).flat_map(|r| self.round(r));
-        let senders = earlier.fold(PartySet::default(), |all, round| all | round.parcel_senders);
-        let parents = (senders - parties(&body.lacks)).iter().filter_map(move |author| {
-            let parent = self.parent(place, author).filter(|parent| parent.round >= first)?;
-            self.round(parent.round)?.parcel_senders.contains(author).then_some(parent)
+        let node = self.node(place);
+        let body = node.body();
+        let lacks = parties(&body.lacks);
+        let by_round = node.parent_authors().take_while(move |(round, _)| *round >= first);
+        let named = by_round.flat_map(move |(round, authors)| {
+            let held = self.round(round);
+            let senders = held.map(|held| held.parcel_senders).unwrap_or_default();
+            ((authors & senders) - lacks).iter().filter_map(move |author| {
+                let parent = self.named(&node.stored, round, author)?;
+                held?.nodes[parent.index].body().parcel.as_ref()
+            })
         });
-        let named = parents.filter_map(|parent| self.node(parent).body().parcel.as_ref());
         named.chain(&body.parcel).chain(&body.pledges)
     }
 

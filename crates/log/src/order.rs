@@ -19,7 +19,7 @@
 use crate::Config;
 use crate::block::{Body, MAX_LAG, inline_len, parties};
 use crate::dag::{Dag, DagPlace};
-use crate::parcel::{Label, many_pledges};
+use crate::parcel::{ByLabel, Label, many_pledges};
 use crate::ration::Usage;
 use crate::rule::{Question, REACH};
 use bytes::Bytes;
@@ -275,6 +275,7 @@ impl Cursor {
             self.usage.top_up(1, config);
         }
         let blocks = self.claim_history(dag, taken);
+        blocks.chunk_by(|a, b| a.round == b.round).for_each(|round| self.note_pledges(dag, round));
         let bodies = blocks.iter().map(|&place| dag.node(place).body());
         bodies.clone().filter(|body| body.fence).for_each(|body| self.raise_fence(body));
         let pledged = self.pledged(dag.committee());
@@ -331,29 +332,34 @@ impl Cursor {
         let everyone = dag.committee().all();
         let mut next = 0;
         while let Some(&place) = blocks.get(next) {
-            let body = dag.node(place).body();
-            let horizon = horizon_after(self.begun());
             for (author, parent) in dag.new_parents(place, |round| self.closed(round, everyone)) {
                 self.claim(parent, author, &mut blocks);
             }
             next += 1;
-            if place.round < self.fences[body.author] {
-                continue;
-            }
-            let pledged = dag.pledges(place, horizon).filter(|label| self.is_fresh(label));
-            let pledged: Vec<_> = pledged.collect();
-            let age = (self.begun() - place.round) as usize;
-            let ordered = &mut self.ordered[age];
-            for label in pledged {
-                ordered.pledges.entry(*label).or_default().insert(body.author);
-            }
-            if body.postpones {
-                ordered.postponers.insert(body.author);
-            }
         }
         blocks.retain(|&place| place.round >= self.fences[dag.node(place).body().author]);
         blocks.sort_by_key(|&place| (place.round, dag.node(place).body().author));
         blocks
+    }
+
+    /// Notes what some newly ordered blocks of one round pledge, and which would put the snapshot off.
+    fn note_pledges(&mut self, dag: &Dag, blocks: &[DagPlace]) {
+        let age = (self.begun() - blocks[0].round) as usize;
+        let mut pledges = ByLabel::<PartySet>::new(dag.committee());
+        for &place in blocks {
+            let body = dag.node(place).body();
+            let pledged = dag.pledges(place, horizon_after(self.begun()));
+            pledged.filter(|label| self.is_fresh(label)).for_each(|label| {
+                pledges.or_default(label).insert(body.author);
+            });
+            if body.postpones {
+                self.ordered[age].postponers.insert(body.author);
+            }
+        }
+        for (label, by) in pledges.into_entries() {
+            let pledgers = self.ordered[age].pledges.entry(label).or_default();
+            *pledgers = *pledgers | by;
+        }
     }
 
     /// The parcels with t+1 pledges. Each author's come oldest first, and the authors take turns.

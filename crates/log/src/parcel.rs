@@ -14,6 +14,7 @@
 use crate::MAX_VOTE;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use tidewater_base::{Committee, Digest, Party};
 
 /// The quota of votes in one parcel, as counted by [`weight`].
@@ -69,6 +70,32 @@ impl Parcel {
     pub(crate) fn is_well_formed(&self) -> bool {
         self.votes.iter().all(|vote| vote.len() <= MAX_VOTE)
             && self.votes.iter().map(weight).sum::<usize>() <= MAX_WEIGHT
+    }
+}
+
+/// A map by labels with one small tree for each author. A round looks up n² pledges.
+pub struct ByLabel<T>(Vec<BTreeMap<Label, T>>);
+
+impl<T: Default> ByLabel<T> {
+    pub fn new(committee: Committee) -> Self {
+        Self((0..committee.n).map(|_| BTreeMap::new()).collect())
+    }
+
+    pub fn get(&self, label: &Label) -> Option<&T> {
+        self.0[label.author].get(label)
+    }
+
+    pub fn or_default(&mut self, label: &Label) -> &mut T {
+        self.0[label.author].entry(*label).or_default()
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(&Label, &mut T) -> bool) {
+        self.0.iter_mut().for_each(|part| part.retain(&mut keep));
+    }
+
+    /// In the order of the labels.
+    pub fn into_entries(self) -> impl Iterator<Item = (Label, T)> {
+        self.0.into_iter().flatten()
     }
 }
 

@@ -85,7 +85,7 @@ impl Replica {
             segments: Segments::default(),
             rule: Rule::default(),
             delivery: CommitDelivery::new(committee.n),
-            unordered: Unordered::default(),
+            unordered: Unordered::new(committee),
             own: OwnVotes::new(identity.clone(), config.clone()),
             depot: Depot::new(log, committee, config.clone()),
             fetcher: Fetcher::new(committee.n, config.clone(), entropy),

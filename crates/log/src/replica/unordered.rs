@@ -7,17 +7,17 @@ use crate::Config;
 use crate::dag::{Dag, DagPlace};
 use crate::delivery::Expected;
 use crate::order::{Cursor, WINDOW};
-use crate::parcel::{Label, many_pledges};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::parcel::{ByLabel, Label, many_pledges};
+use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use tidewater_base::{Committee, Party, PartySet};
 
-#[derive(Default)]
 pub struct Unordered {
     /// The round and author of blocks with votes that may yet be ordered. A fence counts as one, or
     /// its author would have to start each round, at a round trip apiece.
     blocks: BTreeSet<(u64, Party)>,
     /// Parcels that may yet be ordered.
-    parcels: BTreeMap<Label, Pledges>,
+    parcels: ByLabel<Pledges>,
     /// The parcels that have enough pledges.
     pledged: BTreeSet<Label>,
     /// The parcels that have just reached many pledges.
@@ -29,15 +29,41 @@ pub struct Unordered {
 /// Each pledge ends by itself. So those that another party has ordered a parcel with still count
 /// here. Liars can keep rounds going by pledges, as they can by votes, but only while they go on.
 #[derive(Default)]
-struct Pledges(BTreeMap<u64, PartySet>);
+struct Pledges {
+    by_end: SmallVec<[(u64, PartySet); 3]>,
+    /// All of those, and their number.
+    pledgers: PartySet,
+    count: usize,
+}
 
 impl Pledges {
-    fn pledgers(&self) -> PartySet {
-        self.0.values().fold(PartySet::default(), |all, by| all | *by)
+    /// Says whether the pledger is new.
+    fn add(&mut self, pledger: Party, end: u64) -> bool {
+        let place = self.by_end.iter().position(|(other, _)| *other == end).unwrap_or_else(|| {
+            self.by_end.push((end, PartySet::default()));
+            self.by_end.len() - 1
+        });
+        self.by_end[place].1.insert(pledger);
+        let is_new = self.pledgers.insert(pledger);
+        self.count += usize::from(is_new);
+        is_new
+    }
+
+    /// Drops those that end by this round, and says whether any are left.
+    fn outlast(&mut self, round: u64) -> bool {
+        self.by_end.retain(|(end, _)| round < *end);
+        self.pledgers = self.by_end.iter().fold(PartySet::default(), |all, (_, by)| all | *by);
+        self.count = self.pledgers.len();
+        self.count > 0
     }
 }
 
 impl Unordered {
+    pub fn new(committee: Committee) -> Self {
+        let (blocks, pledged, likely) = Default::default();
+        Self { blocks, parcels: ByLabel::new(committee), pledged, likely }
+    }
+
     pub fn add(&mut self, dag: &Dag, cursor: &Cursor, place: DagPlace) {
         let body = dag.node(place).body();
         let committee = dag.committee();
@@ -46,37 +72,32 @@ impl Unordered {
         }
         let is_awaited = body.fence || !body.votes.is_empty();
         self.blocks.extend(is_awaited.then_some((body.round, body.author)));
-        for label in dag.pledges(place, 0).filter(|label| cursor.is_fresh(label)) {
-            let pledges = self.parcels.entry(*label).or_default();
-            let mut pledgers = pledges.pledgers();
-            pledges.0.entry(body.round + 2 * WINDOW).or_default().insert(body.author);
-            let is_new = pledgers.insert(body.author);
-            if is_new && pledgers.len() == many_pledges(committee) {
+        dag.pledges(place, 0).filter(|label| cursor.is_fresh(label)).for_each(|label| {
+            let pledges = self.parcels.or_default(label);
+            let is_new = pledges.add(body.author, body.round + 2 * WINDOW);
+            if is_new && pledges.count == many_pledges(committee) {
                 self.likely.push(*label);
             }
-            if pledgers.len() > committee.t() {
+            if is_new && pledges.count == committee.t() + 1 {
                 self.pledged.insert(*label);
             }
-        }
+        });
     }
 
     /// The parcels that have become likely to be ordered since the last call.
     pub fn take_likely(&mut self) -> Vec<Expected> {
         let expected = |label| {
             let pledges = self.parcels.get(&label)?;
-            let &until = pledges.0.keys().next()?;
-            Some(Expected { label, pledgers: pledges.pledgers(), until })
+            let until = pledges.by_end.iter().map(|(end, _)| *end).min()?;
+            Some(Expected { label, pledgers: pledges.pledgers, until })
         };
         self.likely.drain(..).filter_map(expected).collect()
     }
 
     pub fn tidy(&mut self, committee: Committee, cursor: &Cursor) {
         self.blocks.retain(|&(round, author)| cursor.is_open(round, author));
-        for pledges in self.parcels.values_mut() {
-            pledges.0.retain(|end, _| cursor.round < *end);
-        }
-        self.parcels.retain(|label, pledges| cursor.is_fresh(label) && !pledges.0.is_empty());
-        let has_enough = |pledges: &Pledges| pledges.pledgers().len() > committee.t();
+        self.parcels.retain(|label, it| cursor.is_fresh(label) && it.outlast(cursor.round));
+        let has_enough = |pledges: &Pledges| pledges.count > committee.t();
         self.pledged.retain(|label| self.parcels.get(label).is_some_and(has_enough));
     }
 
@@ -86,8 +107,10 @@ impl Unordered {
     /// rations are judged at the DAG's top and not at the cursor, since another party may have
     /// ordered further than this one.
     pub fn need_rounds(&self, dag: &Dag, cursor: &Cursor, config: &Config) -> bool {
-        let is_in_reach =
-            |label| cursor.could_order(dag, label, self.parcels[label].pledgers(), config);
+        let is_in_reach = |label| {
+            let pledges = self.parcels.get(label);
+            pledges.is_some_and(|it| cursor.could_order(dag, label, it.pledgers, config))
+        };
         !self.blocks.is_empty() || self.pledged.iter().any(is_in_reach)
     }
 }
