@@ -1,12 +1,14 @@
-//! What a round costs one party, at sizes where a whole cluster would take too long. Its peers are made up.
+//! What a round and a restart cost one party, at sizes where a whole cluster would take too long. Its peers are made up.
 
 use super::cluster::ms;
 use super::{coin, forge};
+use crate::order::WINDOW;
 use crate::wire::{Hinted, Message, Parcel, Pull, parents_digest};
 use crate::{Config, Event, Input, Leaders, Log};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tidewater_base::{Digest, Disk, Identity, MemoryDisk, Party};
 
@@ -14,7 +16,7 @@ const ROUNDS: u64 = 48;
 
 /// The messages of each round that party 0 gets, in order of arrival. The higher a party's number, the
 /// later its blocks come. Each has one vote, which is in a parcel if it is long.
-fn traffic(identities: &[Identity], vote_len: usize) -> Vec<Vec<(Party, Bytes)>> {
+fn traffic(identities: &[Identity], vote_len: usize, count: u64) -> Vec<Vec<(Party, Bytes)>> {
     let committee = identities[0].committee();
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let arrivals = |rng: &mut ChaCha8Rng| {
@@ -24,9 +26,9 @@ fn traffic(identities: &[Identity], vote_len: usize) -> Vec<Vec<(Party, Bytes)>>
     };
     let vote = Bytes::from(vec![1; vote_len]);
     let is_long = vote_len > Config::default().inline_bytes;
-    let mut digests = vec![vec![Digest::default(); committee.n]; ROUNDS as usize + 1];
+    let mut digests = vec![vec![Digest::default(); committee.n]; count as usize + 1];
     let mut rounds = Vec::new();
-    for round in 1..=ROUNDS {
+    for round in 1..=count {
         let mut messages = Vec::new();
         for author in arrivals(&mut rng) {
             let in_time = committee.quorum() + rng.random_range(0..=committee.t() / 4);
@@ -65,7 +67,7 @@ impl Reader {
     fn new(identity: &Identity) -> Self {
         let mut disk = MemoryDisk::default();
         let leaders = Leaders::Coin(coin(identity).into());
-        let config = Config { work_per_second: 1 << 40, ..Config::default() };
+        let config = Config { work_per_second: 1 << 40, ..without_snapshots() };
         let mut log = Log::new(identity.clone(), config, leaders, [0; 32], &mut disk);
         log.skip_wait();
         let mut reader = Self { log, disk, now: Duration::ZERO, votes: 0 };
@@ -113,6 +115,15 @@ impl Reader {
     }
 }
 
+/// What it takes just now to check a round's signatures. Ratios to that bear a noisy machine.
+fn signatures(identity: &Identity) -> Duration {
+    let digests = (0..identity.committee().n).map(|it| Digest::of("test", &it));
+    let signed = Vec::from_iter(digests.map(|digest| (digest, identity.sign(digest))));
+    let began = Instant::now();
+    assert!(signed.iter().all(|(digest, it)| identity.roster.verify(identity.me, *digest, it)));
+    began.elapsed()
+}
+
 /// `LOG_CASE` is the number of parties.
 #[test]
 #[ignore = "a benchmark: run it with --release -- --ignored --nocapture"]
@@ -120,7 +131,7 @@ fn round_costs() {
     let n = std::env::var("LOG_CASE").map_or(256, |n| n.parse().unwrap());
     let identities = Identity::for_tests(n, 1);
     for vote_len in [300, 2000] {
-        let rounds = traffic(&identities, vote_len);
+        let rounds = traffic(&identities, vote_len, ROUNDS);
         // After a stall of eight rounds, a party reads its peers one after another.
         for (name, stall) in [("in time", 1), ("after stalls", 8)] {
             let mut reader = Reader::new(&identities[0]);
@@ -131,13 +142,14 @@ fn round_costs() {
                 if stall > 1 {
                     messages.sort_by_key(|(from, _)| peers[*from]);
                 }
-                reader.read(&messages, 4 * stall * stall) / stall as u32
+                let cost = reader.read(&messages, 4 * stall * stall) / stall as u32;
+                (cost.div_duration_f64(signatures(&identities[0])), cost)
             }));
-            costs.sort();
+            costs.sort_by(|a, b| a.0.total_cmp(&b.0));
             assert!(reader.votes > (ROUNDS as usize - 8) * (n - 1));
+            let (ratio, cost) = costs[costs.len() / 2];
             println!(
-                "n {n}, votes of {vote_len} B, {name}: {:.1?} a round",
-                costs[costs.len() / 2]
+                "n {n}, votes of {vote_len} B, {name}: {cost:.1?}, or {ratio:.2} of its signatures"
             );
             if stall == 1 {
                 let pull = Pull { horizon: 1, top: 1, ..Pull::default() };
@@ -146,4 +158,94 @@ fn round_costs() {
             }
         }
     }
+}
+
+fn without_snapshots() -> Config {
+    Config { snapshot_rounds: 1 << 20, snapshot_bytes: u64::MAX, ..Config::default() }
+}
+
+/// Party 0 starts `behind` rounds after the last snapshot, with a `share` of a core, while all others send
+/// parcels. One party that has it all answers in every peer's name.
+fn restart(n: usize, behind: usize, round: Duration, share: f64) {
+    const TRIP: Duration = Duration::from_millis(450);
+    const LIMIT: Duration = Duration::from_secs(90);
+    let identities = Identity::for_tests(n, 1);
+    let rounds =
+        traffic(&identities, 2000, (behind + LIMIT.div_duration_f64(round) as usize) as u64);
+    let mut peers = Reader::new(&identities[0]);
+    rounds[..behind].iter().for_each(|messages| _ = peers.read(messages, 64));
+    let (mut live, mut next_round) = (rounds[behind..].iter(), Duration::ZERO);
+
+    let mut disk = MemoryDisk::default();
+    let leaders = Leaders::Coin(coin(&identities[0]).into());
+    let mut log = Log::new(identities[0].clone(), without_snapshots(), leaders, [1; 32], &mut disk);
+    let mut inbox = BTreeMap::<Duration, Vec<(Party, Bytes)>>::new();
+    let (mut now, mut busy, mut fetched) = (Duration::ZERO, Duration::ZERO, 0);
+    while now < LIMIT {
+        while next_round <= now
+            && let Some(messages) = live.next()
+        {
+            peers.read(messages, 64);
+            for (index, part) in messages.chunks(messages.len() / 32).enumerate() {
+                inbox
+                    .entry(next_round + round * index as u32 / 33)
+                    .or_default()
+                    .extend_from_slice(part);
+            }
+            next_round += round;
+        }
+        let began = Instant::now();
+        let clock = || now + began.elapsed().div_f64(share);
+        for (from, bytes) in inbox.extract_if(..=now, |_, _| true).flat_map(|(_, it)| it) {
+            log.handle(clock(), &mut disk, Input::Message { from, bytes });
+        }
+        let effects = log.turn(clock(), &mut disk);
+        disk.commit().unwrap();
+        let lag = log.status().lag;
+        let ended = clock();
+        (busy, now) = (busy + ended - now, ended);
+        if now > TRIP && lag <= WINDOW / 2 {
+            break;
+        }
+        for (to, bytes) in effects.sends {
+            let is_request = !matches!(
+                Message::decode(&bytes),
+                Some(Message::Block(_) | Message::Again | Message::Behind)
+            );
+            for from in to.iter().filter(|_| is_request) {
+                peers.log.handle(
+                    peers.now,
+                    &mut peers.disk,
+                    Input::Message { from, bytes: bytes.clone() },
+                );
+                let answers = std::mem::take(&mut peers.log.out.0).into_iter();
+                for (_, answer) in answers {
+                    fetched += answer.len();
+                    inbox.entry(now + TRIP).or_default().push((from, answer));
+                }
+            }
+        }
+        let due = inbox
+            .keys()
+            .next()
+            .copied()
+            .into_iter()
+            .chain(effects.wake)
+            .fold(next_round, Duration::min);
+        now = now.max(due);
+    }
+    println!(
+        "n {n}, {behind} rounds behind, {share} of a core: {now:.1?}, {busy:.1?} busy, {} MB fetched",
+        fetched >> 20
+    );
+}
+
+/// `LOG_CASE` is `parties,rounds behind,milliseconds for a round,percent of a core`.
+#[test]
+#[ignore = "a benchmark: run it with --release -- --ignored --nocapture"]
+fn restart_costs() {
+    let case = std::env::var("LOG_CASE").unwrap_or("256,64,512,50".to_owned());
+    let numbers = Vec::from_iter(case.split(',').map(|number| number.parse::<usize>().unwrap()));
+    let [n, behind, round, percent] = numbers[..] else { panic!("LOG_CASE needs four numbers") };
+    restart(n, behind, ms(round as u64), percent as f64 / 100.0);
 }
