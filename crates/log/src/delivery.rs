@@ -14,6 +14,9 @@ use tidewater_base::{Disk, Identity, Party, PartySet};
 
 /// How long the peers that were asked for a parcel get, before as many again are asked.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// They also get the time that all missing parcels take at this many bytes a second. The answers share one
+/// link and one processor, so to ask again sooner would make them all later still.
+const SLOW_RATE: f64 = 1e6;
 /// An application that owes this many snapshots is far behind.
 const MAX_UNANSWERED: usize = 2;
 /// The requests that a peer may owe answers to. A silent one is soon asked no more, and the only
@@ -42,12 +45,12 @@ struct MissingParcel {
     need: Need,
     pledgers: PartySet,
     asked: PartySet,
-    next_request: Duration,
+    asked_at: Option<Duration>,
 }
 
 impl MissingParcel {
     fn new(need: Need, pledgers: PartySet) -> Self {
-        Self { need, pledgers, asked: PartySet::default(), next_request: Duration::ZERO }
+        Self { need, pledgers, asked: PartySet::default(), asked_at: None }
     }
 }
 
@@ -209,13 +212,17 @@ impl CommitDelivery {
         let mut idle: Vec<_> = idle.collect();
         idle.sort_by_key(|peer| (self.sources[*peer].strikes, peer.wrapping_sub(identity.me)));
         let mut requests = BTreeMap::<Party, (usize, Vec<Label>)>::new();
-        let mut wanted: Vec<_> = self.missing.iter_mut().collect();
+        let weight: usize = self.missing.keys().map(|label| label.weight).sum();
+        let patience = PATIENCE + Duration::from_secs_f64(weight as f64 / SLOW_RATE);
+        let mut wanted = Vec::new();
+        for (label, missing) in &mut self.missing {
+            match missing.asked_at.map(|then| then + patience) {
+                Some(due) if alarm.now < due => alarm.wake_at(due),
+                _ => wanted.push((label, missing)),
+            }
+        }
         wanted.sort_by_key(|(_, missing)| missing.need);
         for (label, missing) in wanted {
-            if alarm.now < missing.next_request {
-                alarm.wake_at(missing.next_request);
-                continue;
-            }
             let has_room = |peer: &Party| {
                 requests.get(peer).is_none_or(|(weight, labels)| {
                     weight + label.weight <= config.answer_bytes && labels.len() < MAX_WANTED
@@ -234,9 +241,9 @@ impl CommitDelivery {
                 *weight += label.weight;
                 labels.push(*label);
                 missing.asked.insert(peer);
-                missing.next_request = alarm.now + PATIENCE;
+                missing.asked_at = Some(alarm.now);
+                alarm.wake_at(alarm.now + patience);
             }
-            alarm.wake_at(missing.next_request);
         }
         for (peer, (_, labels)) in requests {
             let source = &mut self.sources[peer];

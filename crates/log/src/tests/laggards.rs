@@ -4,7 +4,7 @@ use super::cluster::{Cluster, ms};
 use super::dag;
 use super::patience::delays;
 use crate::wire::Message;
-use crate::{Config, Input};
+use crate::{Config, Input, MAX_VOTE};
 use rand::Rng;
 use std::{cell::Cell, rc::Rc, time::Duration};
 
@@ -150,4 +150,28 @@ fn a_thin_party_keeps_the_pace_once_it_is_needed() {
     }
     // At one block in 1.2 s it would allow 17 rounds.
     assert!(cluster.log(1).status().round > before + 30);
+}
+
+/// The answers share a link of 20 Mbit/s, on which they take two seconds in all.
+#[test]
+fn a_party_that_lacks_many_parcels_does_not_ask_again_for_those_that_are_on_their_way() {
+    const VOTES: usize = 80;
+    let mut cluster = Cluster::started(N, 1, Config::default());
+    cluster.crash(0);
+    (0..VOTES).for_each(|vote| _ = cluster.vote(1 + vote % (N - 1), MAX_VOTE));
+    cluster.settle();
+    let fetched = Rc::new(Cell::new(0));
+    let (counter, mut link_is_free) = (fetched.clone(), Duration::ZERO);
+    cluster.scheduler = Box::new(move |now, packet, _| {
+        if !matches!(packet.message(), Message::Parcels(_)) {
+            return Some(ms(10));
+        }
+        counter.set(counter.get() + packet.bytes.len());
+        link_is_free = link_is_free.max(now) + ms(1) * packet.bytes.len() as u32 / 2500;
+        Some(link_is_free - now)
+    });
+    cluster.start(0);
+    cluster.finish();
+    let times = fetched.get() as f64 / (VOTES * MAX_VOTE) as f64;
+    assert!((1.0..1.5).contains(&times), "it fetched them {times:.1} times");
 }
