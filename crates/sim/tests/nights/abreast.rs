@@ -74,6 +74,25 @@ fn a_cold_night_has_one_full_step_in_flight_and_resumes_at_any_checkpoint() -> O
     Ok(())
 }
 
+#[test]
+fn a_night_with_screens_cuts_that_step_into_several_and_resumes_between_them() -> Outcome {
+    let mut scenario = Scenario::calm(4, 1, &[Program { lanes: 150, screens: true, ..WIDE }]);
+    scenario.nights[0].cold = true;
+    let limits = scenario.limits();
+    let plan = limits.compile(&scenario.proposal(0), 4).unwrap();
+    let steps = Vec::from_iter(plan.outline(limits.pace(&plan)));
+    assert!(steps.iter().all(|step| step.bytes + step.beside <= limits.step_bytes));
+    let mut world = World::new(scenario);
+    world.reach(0, Milestone::Sealed)?;
+    world.run_until(|world| (0..4).all(|party| has_saved_wires(world, party)))?;
+    world.run_until(|world| world.session(0).unwrap().online.attempt.checkpoints.len() > 1)?;
+    let at = world.session(0).unwrap().online.attempt.checkpoints[0].step;
+    assert!(steps.iter().filter(|step| step.after < at && at <= step.step).count() >= 2);
+    world.play([Step::Crash(everyone(4)), Step::Restart(everyone(4))])?;
+    assert_eq!(world.finish()?.tally.of("new attempts"), 0);
+    Ok(())
+}
+
 /// How many steps are sent to a party that pauses at the seal.
 fn waiting_after_a_pause(program: Program) -> Result<usize, Breach> {
     let mut world = World::new(long_night(4, program, 60));

@@ -66,6 +66,32 @@ fn with_a_wide_window_few_wires_are_saved_and_all_can_restart_from_them() -> Out
 }
 
 #[test]
+fn a_window_that_holds_all_the_stock_saves_the_wires_only_as_often_as_a_replay_needs() -> Outcome {
+    let mut scenario = Scenario::calm(4, 1, &[Program { lanes: 600, ..LONG }]);
+    scenario.nights[0].cold = true;
+    let limits = scenario.limits();
+    let stock = limits.compile(&scenario.proposal(0), 4).unwrap().stock_ahead().bytes();
+    let windows = stock.div_ceil(limits.windows * limits.window_bytes) as u32;
+    let mut world = World::new(Scenario { borrowed_mib: (windows - 1) * 352, ..scenario });
+    world.reach(0, Milestone::Sealed)?;
+    let session = world.session(0).unwrap();
+    let wires = (session.id.0, "wires".to_owned());
+    let first = session.online.attempt.checkpoint_blob(0).0;
+    let (mut saved, mut checkpoints) = (std::collections::BTreeSet::new(), 0);
+    world.run_until(|world| {
+        saved.extend(tidewater_protocol::SHARES.keys_under(world.disk(0), &wires));
+        let Some(session) = world.session(0) else { return true };
+        checkpoints = session.online.attempt.checkpoints.len() as u64;
+        false
+    })?;
+    let saves = saved.range(first..first + checkpoints).count() as u64;
+    let most =
+        2 * stock / limits.replayed_bytes + 2 * checkpoints / limits.replayed_checkpoints as u64;
+    assert!((1..=most).contains(&saves), "{saves} of {checkpoints}");
+    world.finish().map(drop)
+}
+
+#[test]
 fn a_party_left_behind_takes_the_result_from_its_peers() -> Outcome {
     let mut world = with_a_party_left_behind()?;
     assert_eq!(world.finish()?.tally.of("new attempts"), 0);
