@@ -1,6 +1,6 @@
 # Screens: work only where opened flags call for it
 
-> **Since then.** Cold plans take [cheaper gates](bytes-of-the-register.md), and that entry accounts for the bytes.
+> **Since then.** Cold plans take [cheaper gates](bytes-of-the-register.md), and that entry accounts for the bytes. [Head starts and the order of the gates](screens-and-their-stock.md) have changed too.
 
 Marks: **(m)** is measured, **(e)** is the estimate of `explain`, and **(c)** is calculated.
 

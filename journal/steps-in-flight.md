@@ -1,6 +1,6 @@
 # Several steps in flight
 
-> **Since then.** A step of up to 640 KiB [counts as short](five-hops.md), and wide products go in [lanes](lanes.md).
+> **Since then.** A step of up to 640 KiB [counts as short](five-hops.md), and wide products go in [lanes](lanes.md). A cold session with screens has [four small steps in flight](screens-and-their-stock.md).
 
 ## The problem
 

@@ -370,6 +370,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [rosters-w1-2-leaver-was-always-catching-up](rosters-w1-2-leaver-was-always-catching-up.md) | A bank that had left was told for ever to try again |
 | [saving-replaces-the-log](saving-replaces-the-log.md) | Saving to `/dev/stdout` replaced the log that a job appended to |
 | [schedule-clear-waited-for-the-log](schedule-clear-waited-for-the-log.md) | In an outage, `schedule clear` waited 20 s for each `schedule set` before it |
+| [screens-waited-for-their-stock](screens-waited-for-their-stock.md) | A register of another shape waited for stock after the cut-off |
 | [second-rerun-is-compared-with-the-first](second-rerun-is-compared-with-the-first.md) | The second rerun of a cancelled night was compared with the first |
 | [sheet-under-a-title-left-out](sheet-under-a-title-left-out.md) | A table that went on in a second sheet under a title lost those rows |
 | [shorter-lead-hides-last-night](shorter-lead-hides-last-night.md) | A shorter lead hid last night, and one member undid a regrouping |
