@@ -107,7 +107,7 @@ def test_a_policy_its_persons_and_a_secret_axis_hold(
     ]
 
     confirm = ["confirm", (root / "waiting.txt").read_text(), "--yes"]
-    alder.ok("watch", "confirmed", "--until", "open")
+    assert soon(lambda: alder.session("confirmed"), PATIENCE)
     assert not alder.session("waiting")
     assert alder.answer(*anna, *confirm).returncode == REFUSED
     alder.ok(*ben, *confirm)

@@ -7,7 +7,7 @@ import pytest
 from clock import before_noon
 from codes import INVALID, TIMEOUT, UNAVAILABLE
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
-from releases import LAST_RELEASE, OWN, Package, switch_to
+from releases import OWN, PACKAGED, Package, switch_to
 from steps import DAY, HOUR, call, everyone, secret_of, warnings
 from test_layouts import USUAL, ReplacedLayout
 from test_night import Job, both
@@ -193,15 +193,18 @@ def test_a_correction_that_no_quorum_has_heard_of_holds_no_receipt_back(
     assert "Revision 1 of the book for monday is accepted" in alder.run("receipt", "monday").stdout
 
 
-def test_an_order_that_the_last_release_replaced_without_a_note_leaves_its_night_in_doubt(
+def test_the_note_of_a_replaced_layout_crosses_the_switch(
     consortium: Consortium, package: Package
 ) -> None:
-    package.go_back_to(LAST_RELEASE)
+    package.go_back_to(PACKAGED)
     series = ReplacedLayout(consortium)
     alder, check = series.alder, ["check", series.book, "--session", series.night]
+    alder.kill()
+    start([alder])
+    assert soon(lambda: alder.session(series.night), PATIENCE)
     alder.ok(*series.tomorrow, "--revision", 2)
     switch_to(OWN, series.nodes)
-    alder.ok("watch", series.night, "--until", "open")
+    assert soon(lambda: alder.session(series.night), PATIENCE)
     assert "net 300.00" in alder.ok(*check) and is_in_doubt(series)
 
 

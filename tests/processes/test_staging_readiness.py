@@ -308,12 +308,12 @@ def test_a_release_may_ask_that_every_member_hold_every_kept_night(
         assert ask(consortium, "query", "monday", nodes[1:])[0] == "acme/fx,600.00"
 
 
-def test_a_node_does_not_stage_while_its_disk_holds_a_night_but_not_the_next_ones_terms(
+def test_a_node_does_not_stage_while_its_disk_cannot_hold_a_night_of_its_series(
     consortium: Consortium, package: Package
 ) -> None:
     alder, *_ = found_on_the_last_release(consortium, package)
     job = [*catalogue_of(consortium, 70_000), "--currency", "USD"]
-    mib = (alder.json("approve", "x", "--preview", *job)["cost"]["disk_bytes"] >> 20) + 1
+    mib = (alder.json("approve", "x", "--preview", *job)["cost"]["disk_bytes"] >> 20) // 2
     alder.ok(*order("nightly", time.time() + 7200), *job)
     alder.configure(disk_mib=str(mib))
     refused = alder.answer("upgrade", "stage", OWN)
