@@ -1,6 +1,6 @@
 # Everything around a register's night
 
-> **Since then.** Nights and orders [share their catalogue](shared-chunks.md), and a review does its work once.
+> **Since then.** Nights and orders [share their catalogue](shared-chunks.md), and a review does its work once. A test run [also tries the true night](release-8-switch.md#a-long-night-in-the-test-run).
 
 ## Problem
 

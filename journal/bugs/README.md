@@ -85,6 +85,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [core-x2-4-filers-missed-the-cap-on-whole-proofs](core-x2-4-filers-missed-the-cap-on-whole-proofs.md) | A night with many filers among few banks needed three times the disk |
 | [core-x2-5-whole-gross-refused-programs](core-x2-5-whole-gross-refused-programs.md) | The whole proof of a gross took some programs past the compiler's limits |
 | [core-x7-4-admitted-plan-was-not-the-one-that-ran](core-x7-4-admitted-plan-was-not-the-one-that-ran.md) | Near the limit on positions, approval and the run compiled different plans |
+| [dead-bank-held-up-the-switch](dead-bank-held-up-the-switch.md) | One dead bank held up an upgrade while any night was kept |
 | [disks-1-fold-or-repair-waited-for-a-node-that-stood-aside](disks-1-fold-or-repair-waited-for-a-node-that-stood-aside.md) | A fold or a repair waited for a node that stood aside |
 | [disks-3-corrections-together-got-no-receipts](disks-3-corrections-together-got-no-receipts.md) | Corrections that came together got no receipts on small disks |
 | [disks-correction-beside-a-dead-member](disks-correction-beside-a-dead-member.md) | With a member down, a correction found no room on a disk of just the estimate |
@@ -389,6 +390,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [summary-warnings-stop-no-approval](summary-warnings-stop-no-approval.md) | `unless_warned` approved a program whose summary had warnings |
 | [test-approved-before-the-offer-came](test-approved-before-the-offer-came.md) | A test approved a past night at a bank that had not heard of it |
 | [test-read-half-of-a-prompt](test-read-half-of-a-prompt.md) | A test read half of a prompt, so CI refused a hand-in |
+| [test-run-never-had-the-true-size](test-run-never-had-the-true-size.md) | An upgrade's test run never tried a long night at its true size |
 | [tests-expiry-waited-for-the-newest-only](tests-expiry-waited-for-the-newest-only.md) | The test of discarded results failed once in a hundred runs |
 | [tests-recorder-could-not-upgrade-a-stranded-bank](tests-recorder-could-not-upgrade-a-stranded-bank.md) | The history check could not upgrade a bank that the others had left behind |
 | [tests-recorder-named-a-past-cut-off](tests-recorder-named-a-past-cut-off.md) | The history check blamed the node for two mistakes of its own |

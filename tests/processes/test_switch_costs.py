@@ -185,3 +185,21 @@ def test_long_terms_that_nights_share_cross_the_switch(
     for name in ["monday", "tuesday"]:
         alder.ok("result", name)
     assert "damaged" not in alder.log.read_text()
+
+
+@pytest.mark.parametrize(("seconds", "end"), [(600, "has ended"), (0, "is left unfinished")])
+def test_a_long_night_is_tried_at_its_true_size_for_as_long_as_there_is_time(
+    consortium: Consortium, package: Package, seconds: int, end: str
+) -> None:
+    nodes = found_on_the_last_release(consortium, package)
+    source = "axis firm\nparam w[firm]: integer\ninput x: integer in 0 .. 9\n"
+    program = consortium.write("long.tw", f"{source}output y: integer = sum(x) * sum(w)\n")
+    firms = "".join(f"f{at},1\n" for at in range(250_001))
+    job = ["--program", program, "--table", consortium.write("w.csv", f"firm,w\n{firms}")]
+    everyone(nodes, *order("long", time.time() + 20 * HOUR, layout=None), *job)
+    retime = consortium.write("retime.sed", f's/"seconds":[0-9]*/"seconds":{seconds}/')
+    run = f"""exec bash -c 'exec "$0" "$@" < <(sed -u -f {retime})' $real "$@" """
+    package.wrap(OWN, test_run=run)
+    switch_to(OWN, nodes, "--test-only")
+    for node in nodes:
+        assert f"a night of the true size {end}" in node.log.read_text()

@@ -1,7 +1,7 @@
 //! A smaller job of the same kind, for a test run.
 //!
 //! The node that starts a test run gives it ten minutes for all series, and a register's night alone takes about as
-//! long. The probe has checked that the true job compiles and fits.
+//! long. So only this job must end in that time.
 
 use std::collections::BTreeMap;
 use tidewater_program::{Job, declarations};
@@ -82,15 +82,6 @@ mod tests {
         assert_eq!([short.axes["cell"].len(), short.axes["group"].len()], [250_000, 40_000]);
         assert!(ClearingText::of(&short).unwrap().is_long);
         compile(short.into(), 4).unwrap();
-    }
-
-    /// Known issue 225.
-    #[test]
-    #[should_panic = "the test run has fewer groups"]
-    fn a_test_run_has_a_registers_true_size() {
-        let (cells, group_of) = (labels(100_000), (0..100_000).collect());
-        let job = clearing(Disclosure::Groups, cells.clone(), cells, group_of, vec![1; 100_000]);
-        assert!(shortened(&job, 4).is_none(), "the test run has fewer groups");
     }
 
     #[test]

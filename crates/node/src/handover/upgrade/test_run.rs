@@ -15,6 +15,7 @@ use crate::{
 };
 use std::{
     cell::Cell,
+    collections::BTreeMap,
     path::Path,
     sync::Arc,
     thread,
@@ -33,11 +34,14 @@ const STRAGGLERS: Duration = Duration::from_secs(20);
 const ALONE: Duration = Duration::from_millis(TOLERATED_SKEW_MS + 10_000);
 /// How long a member that has passed stays for the others.
 const STAY: Duration = Duration::from_secs(60);
+/// What a member leaves of its time when it gives up a long night. A request about one may take that long.
+const RESERVE: Duration = Duration::from_secs(60);
 /// The job of a consortium that has no series, and of a series that has none yet.
 const SAMPLE: &str = "input x: integer in 0 .. 9\noutput large: integer = sum(x) * sum(x) > 1\n";
 
 /// Founds a consortium with the folder's cards, and runs a night of each series on made-up books. It goes
-/// on trying for as long as a quorum does, or until the process is ended.
+/// on trying for as long as a quorum does, or until the process is ended. A long night must end in a shortened form,
+/// and then runs at its true size for the time that is left.
 ///
 /// It fails if this member could not follow, but only at the end, as the others may need it for their quorum.
 pub fn test_run(
@@ -46,6 +50,7 @@ pub fn test_run(
     order: &TestOrder,
     tell: impl Fn(TestEvent),
 ) -> Result<(), Error> {
+    let ends_at = Instant::now() + Duration::from_secs(order.seconds).saturating_sub(RESERVE);
     let (own, real) = (folder.identity()?, folder.config()?);
     if exists(scratch)? {
         return Err(Error::file(scratch, "it exists; name a new folder"));
@@ -81,32 +86,30 @@ pub fn test_run(
     scratch.set_roster(&test_roster(&own.roster, order.approval))?;
 
     let (node, client) = (Node::start(&scratch)?, Client::for_folder(&scratch));
-    let run = Run { node, client, order, tell: &tell, alone_since: Cell::new(None) };
+    let run = Run { node, client, order, alone_since: Cell::new(None), ends_at: Cell::new(None) };
     run.node.hub().is_test_run.get_or_init(|| ());
     // Only now, as the others do not wait for a member that is slow to read its archive.
-    let mut nights = nights(folder)?;
+    let nights = nights(folder)?;
     let own_folder = folder.clone();
     let check = thread::spawn(move || {
         room?;
         check_archive(&own_folder)
     });
-    run.until(|status| Ok(status.readiness >= Readiness::Active))?;
+    let explain = |halt| match halt {
+        Halt::Failed(error) => error,
+        Halt::Left => {
+            tell(TestEvent::Alone);
+            Error::start("too few members are in the test run for a quorum")
+        }
+    };
+    run.until(|status| Ok(status.readiness >= Readiness::Active)).map_err(explain)?;
     tell(TestEvent::Linked);
-    for prefix in &order.series {
-        run.night(prefix, nights.remove(prefix).map(|it| trial(it, own.roster.committee().n)))?;
-    }
-    if order.series.is_empty() {
-        let job = sample().into();
-        run.night(
-            "sample",
-            Some(Proposal { name: "sample".into(), job, cutoff: Cutoff::Manual, cold: false }),
-        )?;
-    }
+    run.nights(nights, own.roster.committee().n, ends_at).map_err(explain)?;
     let checked = check.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
     if checked.is_ok() {
         tell(TestEvent::Passed);
     }
-    run.stay(own.me)?;
+    run.stay(own.me).map_err(explain)?;
     run.node.stop()?;
     if is_a_nodes && !exists(&folder.staged_path())? {
         return Err(Error::start("this bank has unstaged the release during its test run"));
@@ -114,14 +117,12 @@ pub fn test_run(
     checked
 }
 
-/// A series' night, shortened if it is long. A program that needs the labels that would go runs whole.
-fn trial(night: Proposal, banks: usize) -> Proposal {
-    let short = shortened(&night.job, banks).map(Arc::new);
-    match short.filter(|short| compile(short.clone(), banks).is_ok()) {
-        // The longest nights are cold, and a cold one takes no more disk than its true night would.
-        Some(job) => Proposal { job, cold: true, ..night },
-        None => night,
-    }
+/// A series' night in a shortened form, if it is long. A program that needs the labels that would go has none.
+fn short_form(night: &Proposal, banks: usize) -> Option<Proposal> {
+    let job = Arc::new(shortened(&night.job, banks)?);
+    compile(job.clone(), banks).ok()?;
+    // The longest nights are cold, and a cold one takes no more disk than its true night would.
+    Some(Proposal { job, cold: true, ..night.clone() })
 }
 
 fn sample() -> Job {
@@ -134,45 +135,108 @@ fn test_roster(real: &Roster, approval: Digest) -> Roster {
     Roster::new(&name, None, real.cards().to_vec()).expect("they are a roster's cards")
 }
 
+/// Why a step was not done.
+enum Halt {
+    Failed(Error),
+    /// The others seem to have left for good, or the time is up.
+    Left,
+}
+
 struct Run<'a> {
     node: Node,
     client: Client,
     order: &'a TestOrder,
-    tell: &'a dyn Fn(TestEvent),
     /// Since when too few members have been linked.
     alone_since: Cell<Option<Instant>>,
+    /// When the present night is given up, if it need not end.
+    ends_at: Cell<Option<Instant>>,
 }
 
 impl Run<'_> {
     /// Repeats a step until it says that it is done, or fails for good.
-    fn until(
-        &self,
-        mut step: impl FnMut(Status) -> Result<bool, ClientError>,
-    ) -> Result<(), Error> {
+    fn until(&self, mut step: impl FnMut(Status) -> Result<bool, ClientError>) -> Result<(), Halt> {
         loop {
-            self.node.hub().failure().map_or(Ok(()), Err)?;
+            self.node.hub().failure().map_or(Ok(()), Err).map_err(Halt::Failed)?;
             let status = self.client.status();
-            self.check_quorum(status.as_ref().is_ok_and(|status| status.margin >= 0))?;
+            if self.is_alone(status.as_ref().is_ok_and(|status| status.margin >= 0))
+                || self.ends_at.get().is_some_and(|at| Instant::now() >= at)
+            {
+                return Err(Halt::Left);
+            }
             match status.and_then(&mut step) {
                 Ok(true) => return Ok(()),
-                Err(cause) if !cause.is_transient() => return Err(Error::start(cause)),
+                Err(cause) if !cause.is_transient() => {
+                    return Err(Halt::Failed(Error::start(cause)));
+                }
                 _ => thread::sleep(POLL),
             }
         }
     }
 
-    /// Gives up once the others seem to have left for good. They may be serving again, and need this bank for that.
-    fn check_quorum(&self, has_quorum: bool) -> Result<(), Error> {
+    /// Whether the others seem to have left for good. They may be serving again, and need this bank for that.
+    fn is_alone(&self, has_quorum: bool) -> bool {
         let since = (!has_quorum).then(|| self.alone_since.get().unwrap_or_else(Instant::now));
         self.alone_since.set(since);
-        if since.is_some_and(|since| since.elapsed() >= ALONE) {
-            (self.tell)(TestEvent::Alone);
-            return Err(Error::start("too few members are in the test run for a quorum"));
+        since.is_some_and(|since| since.elapsed() >= ALONE)
+    }
+
+    /// Runs a night of each series, given this bank's own by their prefixes, and then the long ones at their true size.
+    fn nights(
+        &self,
+        mut own: BTreeMap<String, Proposal>,
+        banks: usize,
+        ends_at: Instant,
+    ) -> Result<(), Halt> {
+        if self.order.series.is_empty() {
+            let (name, job) = ("sample", sample().into());
+            let night = Proposal { name: name.into(), job, cutoff: Cutoff::Manual, cold: false };
+            return self.night(name, Some(night));
+        }
+        let mut long = Vec::new();
+        for (at, prefix) in self.order.series.iter().enumerate() {
+            let night = own.remove(prefix);
+            let short = night.as_ref().and_then(|it| short_form(it, banks));
+            long.extend(night.clone().filter(|_| short.is_some()).map(|it| (at, it)));
+            self.night(prefix, short.or(night))?;
+        }
+        self.ends_at.set(Some(ends_at));
+        for (at, night) in long {
+            self.attempt(&format!("{}-{at}", self.mark("whole")), night)?;
+        }
+        self.ends_at.set(None);
+        self.alone_since.set(None);
+        Ok(())
+    }
+
+    /// Runs a long night as far as it gets. It fails only if the night or the node does, so that no switch needs a
+    /// fast consortium, nor room for this night beside those that the old release has open.
+    fn attempt(
+        &self,
+        name: &str,
+        Proposal { name: series, job, cold, .. }: Proposal,
+    ) -> Result<(), Halt> {
+        let program = Program::Job(Arc::unwrap_or_clone(job));
+        if let Err(Halt::Failed(cause)) = self.until(|_| self.approve(name, program.clone(), cold))
+        {
+            tracing::warn!(series, %cause, "a night of the true size is not tried");
+            return Ok(());
+        }
+        match self.night(name, None) {
+            Ok(()) => tracing::info!(series, "a night of the true size has ended"),
+            Err(Halt::Left) => {
+                tracing::warn!(series, "a night of the true size is left unfinished")
+            }
+            failed => return failed,
         }
         Ok(())
     }
 
-    fn night(&self, name: &str, own: Option<Proposal>) -> Result<(), Error> {
+    /// The start of some names that no series has.
+    fn mark(&self, word: &str) -> String {
+        format!("{word}-{:.16}", self.order.approval.to_string())
+    }
+
+    fn night(&self, name: &str, own: Option<Proposal>) -> Result<(), Halt> {
         self.open(name, own)?;
         let is_open = |status: &Status| {
             status.sessions.iter().any(|it| it.name == name && it.phase == Phase::Open)
@@ -222,20 +286,17 @@ impl Run<'_> {
         }
     }
 
+    fn approve(&self, name: &str, program: Program, cold: bool) -> Result<bool, ClientError> {
+        let next = self.approval(name).and_then(Revision::next);
+        // A test run has made-up books, so no output gives anything away.
+        let client = self.client.clone().allowing_unaggregated(true);
+        let request = SessionRequest { name: name.into(), program, cutoff_unix_s: None, cold };
+        unless_late(client.with_revision(next.unwrap_or_default()).approve(&request))
+    }
+
     /// Brings a quorum to one job, although their orders may differ and some may have none.
-    fn open(&self, name: &str, own: Option<Proposal>) -> Result<(), Error> {
-        let approve = |program, cold| {
-            let next = self.approval(name).and_then(Revision::next);
-            // A test run has made-up books, so no output gives anything away.
-            let client = self.client.clone().allowing_unaggregated(true);
-            let client = client.with_revision(next.unwrap_or_default());
-            unless_late(client.approve(&SessionRequest {
-                name: name.into(),
-                program,
-                cutoff_unix_s: None,
-                cold,
-            }))
-        };
+    fn open(&self, name: &str, own: Option<Proposal>) -> Result<(), Halt> {
+        let approve = |program, cold| self.approve(name, program, cold);
         if let Some(Proposal { job, cold, .. }) = own {
             self.until(|_| approve(Program::Job(Arc::unwrap_or_clone(job.clone())), cold))?;
         }
@@ -264,9 +325,8 @@ impl Run<'_> {
     }
 
     /// Stays until every staged member has passed. Each says so by approving a name that no other does.
-    fn stay(&self, me: usize) -> Result<(), Error> {
-        let (began, mark) =
-            (Instant::now(), format!("passed-{:.16}", self.order.approval.to_string()));
+    fn stay(&self, me: usize) -> Result<(), Halt> {
+        let (began, mark) = (Instant::now(), self.mark("passed"));
         let program = Program::Job(sample());
         let word = SessionRequest {
             name: format!("{mark}-{me}"),
