@@ -6,7 +6,7 @@ use super::{
     gauge::LinkReadings,
     memory::Thrift,
     outbox::TurnOutbox,
-    pace::{Spacing, batch},
+    pace::{Spacing, backlog},
     space::SpaceReadings,
     throttle::MessageThrottle,
 };
@@ -171,8 +171,13 @@ impl EngineSeat {
         Ok(true)
     }
 
-    /// Takes the state as it is now. The result publishes it, once that state is durable.
-    fn status(&self, hub: Arc<Hub>, service: Arc<Service>) -> impl FnOnce() + use<> {
+    /// Takes the state, which has all inputs until `as_of`. The result publishes it, once that state is durable.
+    fn status(
+        &self,
+        hub: Arc<Hub>,
+        service: Arc<Service>,
+        as_of: Instant,
+    ) -> impl FnOnce() + use<> {
         let engine = self.conduct.engine();
         let mut status = engine.status(self.clock());
         let plan =
@@ -202,7 +207,7 @@ impl EngineSeat {
                     (status.active, status.caught_up) = (false, false);
                 }
                 view.engine = status.into();
-                view.published = Some(Instant::now());
+                view.published = Some(as_of);
                 view.plans = plans;
             });
         }
@@ -247,7 +252,7 @@ pub(super) fn drive(
         }
         spacing.wait(due.saturating_sub(seat.start.elapsed()));
         let until = seat.throttle.due().map_or(due, |parked| parked.min(due));
-        let works = batch(inbox, until.saturating_sub(seat.start.elapsed()));
+        let works = backlog(inbox, until.saturating_sub(seat.start.elapsed()));
         let began = Instant::now();
         let news = orders.news(hub).map(|input| Work::Input(input, None));
         let Some(held) = seat.feed(news.into_iter().chain(works)) else {
@@ -290,7 +295,7 @@ pub(super) fn drive(
                 published.map_or(now, |at| at + THROTTLE + THROTTLE_PER_SESSION * nights[1] as u32);
             // A client must see its own command in the status that it asks for next.
             let next = if now >= allowed || delivered || !held.replies.is_empty() {
-                when_durable.push(Box::new(seat.status(hub.clone(), service.clone())));
+                when_durable.push(Box::new(seat.status(hub.clone(), service.clone(), began)));
                 published = Some(now);
                 now + HEARTBEAT
             } else {

@@ -1,4 +1,4 @@
-//! Batching and timing, the same for both driver loops.
+//! Batching and timing of the driver's loops.
 
 use std::{
     sync::mpsc::Receiver,
@@ -19,6 +19,13 @@ pub(super) fn batch<T>(inbox: &Receiver<T>, patience: Duration) -> impl Iterator
     let began = Instant::now();
     let next = move || if began.elapsed() < MAX_BATCH { inbox.try_recv().ok() } else { None };
     first.into_iter().chain(std::iter::from_fn(next))
+}
+
+/// Waits up to `patience` for a first input, and takes all that is queued then, however long it takes to handle.
+///
+/// With a bound on that time, an engine whose turns are longer would work on an ever older ledger.
+pub(super) fn backlog<T>(inbox: &Receiver<T>, patience: Duration) -> Vec<T> {
+    inbox.recv_timeout(patience).into_iter().chain(inbox.try_iter()).collect()
 }
 
 /// Spaces turns out, so that a steady trickle of inputs is taken in batches.
@@ -57,6 +64,20 @@ impl Spacing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_backlog_has_all_that_waited_and_nothing_that_came_while_it_was_handled() {
+        let (sender, inbox) = std::sync::mpsc::channel();
+        (0..3).for_each(|input| sender.send(input).unwrap());
+        let handle = |input| {
+            std::thread::sleep(MAX_BATCH);
+            sender.send(9).map(|()| input).unwrap()
+        };
+        assert_eq!(
+            Vec::from_iter(backlog(&inbox, Duration::ZERO).into_iter().map(handle)),
+            [0, 1, 2]
+        );
+    }
 
     #[test]
     fn the_gap_follows_the_cheapest_recent_turn_and_is_capped() {

@@ -30,7 +30,7 @@ pub(crate) struct NodeView {
     /// When this process opened the folder.
     pub started: Option<Instant>,
     pub engine: Arc<Status>,
-    /// When the engine published that.
+    /// When the engine took in the last of the inputs that this shows.
     pub published: Option<Instant>,
     /// The plans of the sessions that this bank approved, each with its proposal's digest, so that
     /// checking a book needs no engine.
