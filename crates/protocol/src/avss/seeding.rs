@@ -52,6 +52,15 @@ impl Holdouts {
         self.silent | self.slow
     }
 
+    /// The same, with the banks that have yet to approve the session among the trailing. A long book's seeds are
+    /// chosen just after that opens, when nothing else shows a slow machine yet.
+    pub(super) fn with_unapproved(self, cx: &Cx, session: &Session) -> Self {
+        let banks = cx.identity.roster.cards().iter().enumerate();
+        let unapproved = banks
+            .filter(|(_, card)| cx.ledger.approval_of(&card.name, &session.terms.name).is_none());
+        Self { trailing: self.trailing | unapproved.map(|(party, _)| party).collect(), ..self }
+    }
+
     /// Seeded parties leave no such signs, so those that were found slow are remembered.
     pub fn remember(self, cx: &mut Cx) {
         let reputation = &mut cx.io.reputation;

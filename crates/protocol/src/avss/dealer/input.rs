@@ -114,6 +114,8 @@ impl Dealer {
             require(session.terms.kept.is_query || (cx.io.may_deal_book)(plan.job()))?;
             let input = Input::new(cx.identity, session, plan, purpose, filings.figures(cx.disk)?);
             let first = session.dispersed_for_draft(cx.me, purpose.slot());
+            let is_long = input.shape.is_long();
+            let holdouts = if is_long { holdouts.with_unapproved(cx, session) } else { holdouts };
             let choose = || seeding::choose(cx, &input.shape, first, holdouts);
             let seeded = before.map_or_else(choose, |(seeded, _)| seeded);
             // It will leave ahead of the lots, so those dealt meanwhile would only wait in memory.
@@ -166,6 +168,29 @@ mod tests {
             }
             assert_eq!(!dealer.drafts.is_empty(), is_sent);
             assert_eq!(station.io.halt, (!is_sent).then_some(Halt::UnsoundDealing));
+        }
+    }
+
+    #[test]
+    fn a_long_book_seeds_the_banks_that_have_yet_to_approve() {
+        let (mut bench, plan) = Bench::with_proofs();
+        assert_eq!(bench.approve("next", 0..5), []);
+        bench.ledger.sessions.values_mut().for_each(|night| night.piece_bytes = Some(8));
+        let session = bench.ledger.session_named("next").unwrap();
+        for me in 0..5 {
+            let (mut station, mut dealer) = (Station::new(&bench, me), Dealer::default());
+            let mut filings = Filings::load(&mut station.disk, "next");
+            station.bare_turn(&bench, |cx| {
+                let (roster, proposal) = (cx.identity.roster.id(), session.terms.proposal);
+                let offer = crate::Offer::new(roster, proposal, Default::default(), vec![1]);
+                filings.file(cx, offer).unwrap();
+            });
+            for _ in 0..2 {
+                station.bare_turn(&bench, |cx| {
+                    dealer.deal_input(cx, session, &plan, &mut filings, Holdouts::default())
+                });
+            }
+            assert_eq!(dealer.drafts[&Slot::Input(1)].header.seeded, set(5..7));
         }
     }
 
