@@ -4,8 +4,13 @@
 //! the pieces in memory do not grow with the Δ, and a peer that stalls holds up only its own.
 
 use super::{Topic, Whole, piles::Pile};
-use crate::{Limits, context::cx::Cx, ledger::Session};
+use crate::{
+    Limits,
+    context::{cx::Cx, waits::Wait},
+    ledger::Session,
+};
 use bytes::Bytes;
+use std::time::Duration;
 use tidewater_base::{Committee, Party};
 use tidewater_program::LongBooks;
 use tidewater_sharing::dealing::{Header, Piece, Shape, is_listed};
@@ -23,6 +28,8 @@ pub(super) struct Download {
     pieces: Vec<Piece>,
     /// The peer has served other bytes for a piece, and is asked no more.
     is_refused: bool,
+    /// When it began, or the last piece came.
+    moved: Duration,
 }
 
 /// What a turn has brought a download.
@@ -47,12 +54,22 @@ impl Download {
     ) -> Option<Self> {
         crate::require(header.names_list(shape, cx.committee, owner, &list))?;
         let pieces = if list.is_empty() { Vec::new() } else { shape.pieces(cx.committee) };
-        Some(Self { whole, peer, list, pieces, is_refused: false })
+        Some(Self { whole, peer, list, pieces, is_refused: false, moved: cx.now() })
     }
 
     /// The pieces of the Δ. A seeded party's has none.
     pub fn pieces(&self) -> &[Piece] {
         &self.pieces
+    }
+
+    /// Whether the rest is likely to come. If so, there will be a turn when that is in doubt.
+    pub fn is_moving(&self, cx: &mut Cx) -> bool {
+        let due = self.moved + cx.wait(Wait::Piece);
+        let is_moving = !self.is_refused && cx.io.reachable.contains(self.peer) && cx.now() < due;
+        if is_moving {
+            cx.wake_at(due);
+        }
+        is_moving
     }
 
     /// Saves the pieces that have come, and asks for the first that `pile` still lacks. Call it on every
@@ -82,6 +99,7 @@ impl Download {
                 None => awaited += 1,
                 // A cheat may list a piece of another length.
                 Some(bytes) if bytes.len() == len && is_listed(&self.list, index, &bytes) => {
+                    self.moved = cx.now();
                     come.push((index, bytes))
                 }
                 Some(bytes) => {

@@ -55,6 +55,10 @@ pub(crate) struct Receiver {
     pub unwanted: PartySet,
     /// The banks' side of the plan. Their slips wait for it.
     pub plan: Option<Plan>,
+    /// Whether it takes up only those long books of other banks that wait for nobody else.
+    pub yields_to_own_book: bool,
+    /// The bytes of lots' dealings that this turn has checked.
+    checked_of_lots: usize,
 }
 
 /// What has gone wrong with dealings.
@@ -129,9 +133,16 @@ struct Stores<'a> {
     /// Of their books it seeks only what takes no disk, or has been acked.
     unwanted: PartySet,
     plan: Option<&'a Plan>,
+    yields_to_own_book: bool,
 }
 
 impl Stores<'_> {
+    /// Whether a long book waits until this bank's own has left.
+    fn puts_off(&self, me: Party, book: &Dealing) -> bool {
+        let waits_for_me = book.proven && !book.complete && !book.seeded.contains(me);
+        self.yields_to_own_book && book.dealer != me && !waits_for_me
+    }
+
     /// Acks a dealing whose shares have passed, unless it is encrypted and its strip is yet to come.
     fn ack(&mut self, cx: &mut Cx, session: &Session, dealing: &Dealing) {
         if !self.holdings.lacks_strip(session, dealing) {
@@ -156,6 +167,7 @@ impl Receiver {
         blobs: &mut Blobs,
     ) {
         self.inflows.retain(|_, inflow| std::mem::take(&mut inflow.is_wanted));
+        self.checked_of_lots = 0;
         if cx.changed || self.versions.is_empty() {
             let posted = session.input_ids().map(|id| session.avss.dealings[&id].version());
             let next = (0..cx.committee.n).filter_map(|bank| session.next_version(bank));
@@ -194,12 +206,14 @@ impl Receiver {
         blobs: &mut Blobs,
         lot: &Lot,
     ) -> bool {
+        let room = cx.limits.tuning.checked_bytes.saturating_sub(self.checked_of_lots);
         let (inflows, stores) = self.with(holdings, blobs);
         let inflow = inflows.entry(Slot::Lot(lot.id)).or_default();
         let stores = &mut Stores { unwanted: PartySet::default(), ..stores };
-        let room = cx.limits.tuning.checked_bytes;
-        receive(cx, session, &mut [(Slot::Lot(lot.id), &mut *inflow)], room, stores);
-        inflow.receptions.is_empty()
+        let left = receive(cx, session, &mut [(Slot::Lot(lot.id), &mut *inflow)], room, stores);
+        let has_all = inflow.receptions.is_empty();
+        self.checked_of_lots += room - left;
+        has_all
     }
 
     /// The receiver's inflows, and what they work on.
@@ -208,7 +222,7 @@ impl Receiver {
         holdings: &'a mut Holdings,
         blobs: &'a mut Blobs,
     ) -> (&'a mut BTreeMap<Slot, Inflow>, Stores<'a>) {
-        let Self { inflows, mishaps, acks, places, unwanted, plan, .. } = self;
+        let Self { inflows, mishaps, acks, places, unwanted, plan, yields_to_own_book, .. } = self;
         (
             inflows,
             Stores {
@@ -219,6 +233,7 @@ impl Receiver {
                 places,
                 unwanted: *unwanted,
                 plan: plan.as_ref(),
+                yields_to_own_book: *yields_to_own_book,
             },
         )
     }
@@ -278,14 +293,14 @@ fn follow_books(
 }
 
 /// Takes some inflows as far as they can go, and checks together what has come for them, in their order and
-/// up to `room` bytes.
+/// up to `room` bytes. It returns what is left of those.
 fn receive(
     cx: &mut Cx,
     session: &Session,
     inflows: &mut [(Slot, &mut Inflow)],
     mut room: usize,
     to: &mut Stores,
-) {
+) -> usize {
     let mut arrivals = Vec::new();
     for (nth, (slot, inflow)) in inflows.iter_mut().enumerate() {
         let ready = inflow.take_in(cx, session, *slot, &mut room, to);
@@ -309,6 +324,7 @@ fn receive(
         inflow.slips.ask(cx, slips);
         inflow.deltas.ask(cx, deltas);
     }
+    room
 }
 
 /// The requests for a slot's headers, slips and Δ.
@@ -385,6 +401,9 @@ impl Inflow {
         }
         for dealing in dealings {
             let Some(reception) = self.receptions.get_mut(&dealing.dealer) else { continue };
+            if reception.download.is_none() && to.puts_off(cx.me, dealing) {
+                continue;
+            }
             let start = |due: LongCheck| due.start(cx, (session, dealing), to.holdings, to.places);
             reception.check = reception.check.take().and_then(start);
         }
@@ -544,6 +563,11 @@ impl Inflow {
             to.mishaps.complaints.forget_slip(dealing.id);
         }
         crate::require(reception.check.is_none())?;
+        let is_long = session.is_long(dealing.slot());
+        if is_long && reception.download.is_none() && to.puts_off(cx.me, dealing) {
+            self.restless.insert(dealer);
+            return None;
+        }
         let is_failed = matches!(reception.phase, ReceptionPhase::Failed);
         if reception.by_id || is_failed {
             self.slips.close(dealer);
@@ -617,8 +641,13 @@ impl Inflow {
             }
             (None, _) => {}
         }
+        let blob = *dealing.dispersed.get(&cx.me)?;
+        // Rebuilding costs several times as much as pieces. After the seal, a dealer that trickles them would
+        // hold up the result.
+        let is_coming = reception.download.as_ref().is_some_and(|it| it.is_moving(cx));
+        crate::require(!is_coming || session.is_sealed())?;
         // Kept as a blob too, it would take more than twice the disk that is counted for it.
-        Some((to.blobs.take(cx, session, *dealing.dispersed.get(&cx.me)?)?, Origin::Dispersal))
+        Some((to.blobs.take(cx, session, blob)?, Origin::Dispersal))
     }
 
     fn conclude_slip(&mut self, cx: &mut Cx, arrival: Arrival, finding: Finding, to: &mut Stores) {

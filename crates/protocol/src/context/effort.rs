@@ -1,4 +1,4 @@
-//! How much of a turn goes to stock, where books are long.
+//! How much of a turn goes to stock.
 //!
 //! Lots need no particular member, and nobody else can deal a bank's book. A member that has fallen behind
 //! has dozens of lots to work on. If one turn did all of that, the book's pieces and the acks of other books
@@ -14,13 +14,12 @@
 //! more half-finished lots in memory, and be too late for the new ones all the same.
 
 use super::{cx::Cx, waits::Wait};
-use crate::ledger::Session;
 
 impl Cx<'_> {
-    /// Gives the next tasks a turn's worth of steps in this session, or none if `others_go_first`.
-    pub fn allow_steps(&mut self, session: &Session, others_go_first: bool) {
+    /// Gives the next tasks a turn's worth of steps, or none if `others_go_first`.
+    pub fn allow_steps(&mut self, others_go_first: bool) {
         let bytes = if others_go_first { 0 } else { self.limits.tuning.worked_bytes };
-        self.io.effort.left = session.piece_bytes.map(|_| bytes);
+        self.io.effort.left = Some(bytes);
         self.io.effort.has_put_off = false;
     }
 

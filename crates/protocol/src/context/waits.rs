@@ -50,6 +50,8 @@ waits! {
     /// Nor while pieces of that book have been in the making for this long.
     /// Among 100 members, those in the making take about two seconds of one core.
     OwnPieces = 3.0;
+    /// For a late book to move on, before other work gets its turn again. Its peers first check their slips.
+    OwnBook = 10.0;
     /// Between two looks at a full uplink, which gives no sign when it has drained.
     BacklogPoll = 0.25;
     /// A peer that has sent no packet for this much longer than a quorum is taken for dead. Its
@@ -57,7 +59,7 @@ waits! {
     Death = 1.75;
     /// A party that has started four times within this is [restless](super::restless).
     Restless = 120.0;
-    /// For the dealings of a lot that lacks a quorum to move on, beyond two trips, before a restless party deals too.
+    /// For the others' lots to move on, beyond two trips, before a [bystander](crate::preprocessing::bystander) helps.
     Bystander = 1.0;
     /// Before dispersing for the dead ahead of a quorum of acks. A party that has just started has
     /// few links yet.
@@ -95,6 +97,8 @@ waits! {
     SmallPiece = 1.0;
     /// Between two publications of a series, or two of one bank's deposits, and again for each MiB of the first.
     Version = 1.0;
+    /// Before the seal, for the next piece of a long Δ from its dealer, before rebuilding that Δ from fragments.
+    Piece = 10.0;
     /// For a product from its king, before rebuilding it from fragments.
     Product = 3.0;
 

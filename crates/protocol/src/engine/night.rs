@@ -29,6 +29,7 @@ use crate::{
     },
     online::{evaluation::Evaluation, intake::Intake, opener::Subscription},
     preprocessing::{
+        bystander::{Bystander, Help},
         lots::Lots,
         stock::{Ingredients, Stockroom},
         tape::Tape,
@@ -62,8 +63,9 @@ pub(crate) struct NightWork {
     judge: Judge,
     recovery: Recovery,
     lots: Lots,
+    bystander: Bystander,
     /// Whether the last turn put off a step of a decided lot.
-    is_behind: bool,
+    has_put_off_decided: bool,
     /// What the disk's free space leaves out.
     pub(super) portion: Portion,
     pub(super) folder: Folder,
@@ -93,7 +95,8 @@ impl NightWork {
             judge: Judge::default(),
             recovery: Recovery::default(),
             lots: Lots::open(cx.disk, shelves),
-            is_behind: false,
+            bystander: Bystander::default(),
+            has_put_off_decided: false,
             portion: Portion::default(),
             folder: Folder::default(),
             debts: Debts::default(),
@@ -216,14 +219,14 @@ impl NightWork {
         self.advance_lots(cx, session, plan.zip(filings));
         let Self { receiver, holdings, blobs, tape, .. } = self;
         let from = &mut Ingredients { receiver, holdings, blobs };
-        cx.allow_steps(session, false);
+        cx.allow_steps(false);
         if has_room {
             tape.stock_up(cx, from, session, self.evaluation.spent(), self.evaluation.used());
         }
         if room.takes_stock() {
             tape.refill(cx, from, session);
         }
-        self.is_behind = cx.io.effort.has_put_off;
+        self.has_put_off_decided = cx.io.effort.has_put_off;
         if session.terms.filers.is_some() {
             self.advance_filers(cx, session, for_filers.as_ref(), carrier);
         }
@@ -269,7 +272,12 @@ impl NightWork {
             }
         }
         self.blobs.advance(cx, session);
-        cx.allow_steps(session, self.is_behind);
+        let is_busy = self.dealer.has_precedence();
+        let help = self.bystander.help(cx, session, self.tape.missed(), is_busy);
+        self.dealer.stands_back = help != Help::All;
+        self.lots.stands_back = help == Help::Nothing;
+        self.receiver.yields_to_own_book = is_busy;
+        cx.allow_steps(self.has_put_off_decided);
         self.dealer.advance(cx, session, own, self.holdouts);
         self.dealer.keep_headers(cx, session, &mut self.holdings.headers);
         self.receiver.advance(cx, session, &mut self.holdings, &mut self.blobs);

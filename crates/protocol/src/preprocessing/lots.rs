@@ -49,6 +49,8 @@ pub(crate) struct Lots {
     audits: Audits,
     /// The lots that it helps with.
     pub room: LotRoom,
+    /// Whether it leaves the lots of stock that it has not begun on to the others.
+    pub stands_back: bool,
 }
 
 impl Lots {
@@ -59,6 +61,7 @@ impl Lots {
             drafts,
             audits: Audits::default(),
             room: LotRoom::default(),
+            stands_back: false,
         }
     }
 
@@ -87,6 +90,11 @@ impl Lots {
         let mut awaits_audit = self.audits.is_under_way(cx);
         let lots = session.recent_lots().filter(|lot| self.room.takes(lot));
         for lot in lots.filter(|lot| lot.phase() != LotPhase::Decided) {
+            let has_begun = lot.dealings.contains_key(&cx.me) || stock.shares(lot.id).is_some();
+            if self.stands_back && !has_begun && matches!(lot.usage, LotUse::Stock(_)) {
+                self.in_flight.remove(&lot.id);
+                continue;
+            }
             if let Some(blob) = lot.product(cx.me)
                 && let Some(own) = self.drafts.get(cx.disk, lot.id)
             {

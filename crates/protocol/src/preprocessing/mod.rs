@@ -15,6 +15,7 @@
 mod answerer;
 mod audits;
 mod burning;
+pub(crate) mod bystander;
 mod check;
 mod debts;
 mod forecast;

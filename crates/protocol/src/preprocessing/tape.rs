@@ -12,9 +12,6 @@ use rayon::prelude::*;
 use std::ops::Range;
 use tidewater_algebra::ring::{Column, Demand, Item, Stock};
 
-/// The decided lots that a laggard fetches at once.
-const LOTS_AT_ONCE: usize = 3;
-
 /// How far this party has come along the tape.
 #[derive(Default)]
 struct Cursors {
@@ -29,6 +26,8 @@ struct Cursors {
     used: Demand,
     /// Where the items end that the evaluation last waited for.
     awaited: Demand,
+    /// How many lots kings have made without this party, of those that it needs soon.
+    missed: usize,
 }
 
 /// This party's stock, and its place in it.
@@ -40,6 +39,19 @@ pub(crate) struct Tape {
 }
 
 impl Cursors {
+    /// Sorts an entry by when the evaluation will need it. It uses all kinds side by side, while lots make one
+    /// kind after another. What only a screen may call for comes last.
+    fn rank(&self, session: &Session, entry: &TapeEntry) -> Option<(bool, u64)> {
+        let unused = entry.spans.iter().filter(|(item, span)| span.end > self.used.get(**item));
+        let ranks = unused.map(|(&item, span)| {
+            let sure =
+                session.terms.demand.get(item).saturating_sub(session.terms.screened.get(item));
+            let share = span.start.saturating_mul(1 << 16).checked_div(sure);
+            (span.start >= self.awaited.get(item), share.unwrap_or(u64::MAX))
+        });
+        ranks.min()
+    }
+
     /// Whether an entry's items are needed soon. A cold session's laggard keeps to a window of its own, unless its next
     /// step needs more.
     fn is_near(&self, limits: &Limits, session: &Session, entry: &TapeEntry) -> bool {
@@ -110,30 +122,36 @@ impl Tape {
     pub fn refill(&mut self, cx: &mut Cx, from: &mut Ingredients, session: &Session) {
         let mut lacking = self.wanted_of_refill(session);
         lacking.retain(|lot| self.room.has_disk_for(lot));
-        for lot in lacking.into_iter().take(LOTS_AT_ONCE) {
+        for lot in lacking.into_iter().take(cx.limits.lots_at_once) {
             self.stock.obtain_items(cx, from, session, lot);
         }
     }
 
-    /// Finishes the lots whose shares are at hand, and seeks the first few others.
+    /// How many decided lots it needs soon and has no shares of, although their kings have had time to finish.
+    pub fn missed(&self) -> usize {
+        self.cursors.missed
+    }
+
+    /// Finishes the lots whose shares are at hand, and seeks the few others that are needed next.
     fn seek_lacking(&mut self, cx: &mut Cx, from: &mut Ingredients, session: &Session) {
-        let mut sought = 0;
-        for index in std::mem::take(&mut self.cursors.lacking) {
-            let entry = &session.online.attempt.tape[index];
+        let tape = &session.online.attempt.tape;
+        let (mut sought, mut lacking) = (0, std::mem::take(&mut self.cursors.lacking));
+        lacking.sort_by_cached_key(|index| (self.cursors.rank(session, &tape[*index]), *index));
+        self.cursors.missed = 0;
+        for index in lacking {
+            let entry = &tape[index];
             let Some(lot) = session.preprocessing.lots.get(&entry.lot) else { continue };
             let fits = self.room.has_disk_for(lot);
-            let is_due =
-                fits && sought < LOTS_AT_ONCE && self.cursors.is_near(cx.limits, session, entry);
+            let is_wanted = fits && self.cursors.is_near(cx.limits, session, entry);
+            let is_due = is_wanted && sought < cx.limits.lots_at_once;
             let is_at_hand =
                 self.stock.is_finished(lot.id) || fits && self.stock.shares(lot.id).is_some();
-            let is_here = if is_due || is_at_hand {
-                self.stock.obtain_items(cx, from, session, lot)
-            } else {
-                false
-            };
+            let is_here = (is_due || is_at_hand) && self.stock.obtain_items(cx, from, session, lot);
             if !is_here {
                 self.cursors.lacking.push(index);
                 sought += usize::from(is_due);
+                let had_kings = lot.products().next().is_some();
+                self.cursors.missed += usize::from(is_wanted && !is_at_hand && had_kings);
             }
         }
     }

@@ -4,13 +4,13 @@
 //! miscomputed piece would show its asker a difference under the pad of the true one.
 
 use super::{
-    Dealer, LongBook,
+    Dealer, Draft, DraftPhase, LongBook,
     input::Input,
     pieces::{PieceDelivery, compute},
     serve::{Own, dear},
 };
 use crate::{
-    DealingId, Halt,
+    DealingId, Halt, Purpose,
     avss::{download::window, headers::Headers},
     context::{cx::Cx, serving::Serve, view::View, waits::Wait},
     ledger::{Dealing, Session},
@@ -81,7 +81,9 @@ impl Dealer {
         // A party that has acked has had every piece.
         let has_acked = dealing.acks.contains(asker);
         let window = if has_acked { 0 } else { window(view.limits, view.committee) };
-        let bytes = match book.orders.ask((index, asker), window) {
+        let delivery = book.orders.ask((index, asker), window);
+        let is_first = matches!(delivery, PieceDelivery::Ready(_));
+        let bytes = match delivery {
             PieceDelivery::Ready(bytes) => bytes,
             PieceDelivery::Ordered => return Serve::NotYou,
             PieceDelivery::Refused if !view.paid => return dear(view, piece.bytes().len()),
@@ -95,13 +97,39 @@ impl Dealer {
             }
         };
         book.pulling.insert(asker);
+        if is_first {
+            self.precedence.note_pull(asker);
+        }
         Serve::Now(bytes)
     }
 
     /// Has the pieces computed that this turn's requests have ordered. Until its long book is complete, it
     /// returns when the chores that are under way for that are late.
     pub fn end_turn(&mut self, cx: &mut Cx, session: &Session) -> Option<Duration> {
-        [self.proof_due(cx, session), self.make_pieces(cx, session)].into_iter().flatten().min()
+        let dues = [self.proof_due(cx, session), self.make_pieces(cx, session)];
+        let due = dues.into_iter().flatten().min();
+        if self.is_filing(cx, session) {
+            self.precedence.advance(cx, session, due.is_some_and(|due| due <= cx.now()));
+        } else if std::mem::take(&mut self.precedence).holds() {
+            cx.again();
+        }
+        if self.precedence.holds() { Some(cx.now()) } else { due }
+    }
+
+    /// Whether this bank's book has [precedence](super::precedence) over all other work.
+    pub fn has_precedence(&self) -> bool {
+        self.precedence.holds()
+    }
+
+    /// Whether a book of this bank's is on its way to the ledger.
+    fn is_filing(&self, cx: &Cx, session: &Session) -> bool {
+        let is_posting = |draft: &Draft| {
+            matches!((draft.purpose, &draft.phase), (Purpose::Input { .. }, DraftPhase::Posting))
+        };
+        session.takes_books()
+            && (self.unfinished.is_some()
+                || session.pending_of(cx.me).is_some()
+                || self.drafts.values().any(is_posting))
     }
 
     fn proof_due(&mut self, cx: &Cx, session: &Session) -> Option<Duration> {
@@ -279,6 +307,62 @@ mod tests {
             assert_eq!([2, 3, 60].map(&mut takes_step_at), [true, is_complete, is_complete]);
             kept.into_iter().for_each(crate::Chore::run);
             assert!(takes_step_at(60));
+        }
+    }
+
+    /// A rig whose bank has posted its book after so many others, and whose first pieces were 3 s in the making.
+    fn late_after(others: usize) -> Rig {
+        let mut rig = Rig::new();
+        let Dealing { id, purpose, seeded, header, book, .. } = rig.dealing().clone();
+        let (revision, label) = book.unwrap();
+        let deal = Motion::Deal { purpose, seeded, header, label, revision };
+        assert_eq!(rig.bench.cast([0], Motion::Retract(id)), None);
+        assert_eq!(rig.bench.cast((1..=others).chain([0]), deal), None);
+        rig.turn();
+        let (id, asker) = (rig.dealing().id, rig.asker());
+        rig.station.turn(&rig.bench, |cx, session| {
+            let sources = (Some((&rig.plan, &rig.filings)), &rig.headers);
+            rig.dealer.serve_piece(&mut cx.view(), session, sources, (id, 0), asker);
+            rig.dealer.end_turn(cx, session);
+            cx.clock.now += Duration::from_secs(3);
+            rig.dealer.end_turn(cx, session);
+        });
+        rig
+    }
+
+    /// Whether its book has precedence at this second, when so many parties have just had the piece of that number.
+    fn has_precedence(rig: &mut Rig, second: u64, (pullers, index): (usize, usize)) -> bool {
+        rig.station.now = Duration::from_secs(second);
+        for nth in 0..pullers {
+            let asker = rig.dealing().unacked(rig.bench.committee).iter().nth(nth).unwrap();
+            assert!(matches!(rig.serve(asker, index, false), Serve::NotYou));
+            assert!(matches!(rig.serve(asker, index, false), Serve::Now(_)));
+        }
+        let takes_step = rig.station.turn(&rig.bench, |cx, session| {
+            cx.io.effort.book_due = rig.dealer.end_turn(cx, session);
+            cx.takes_step(1)
+        });
+        assert_ne!(takes_step, rig.dealer.has_precedence());
+        !takes_step
+    }
+
+    #[test]
+    fn a_late_book_has_precedence_only_after_a_quorum_of_others_and_until_it_is_complete() {
+        assert!(!has_precedence(&mut late_after(4), 4, (0, 0)));
+        let mut rig = late_after(5);
+        assert!(has_precedence(&mut rig, 4, (0, 0)));
+        let id = rig.dealing().id;
+        rig.bench.cast(0..7, Motion::Ack(id));
+        assert!(!has_precedence(&mut rig, 5, (0, 0)));
+    }
+
+    #[test]
+    fn a_late_book_keeps_its_precedence_only_while_more_than_t_parties_pull_it() {
+        for (pullers, lasts) in [(3, true), (2, false)] {
+            let mut rig = late_after(5);
+            assert!(has_precedence(&mut rig, 12, (pullers, 1)));
+            assert_eq!(has_precedence(&mut rig, 21, (0, 0)), lasts);
+            assert!(!has_precedence(&mut rig, 22, (0, 0)));
         }
     }
 

@@ -1,9 +1,9 @@
 //! Dealing: this party's input and its part of each lot.
 
-mod bystander;
 mod input;
 mod long;
 mod pieces;
+mod precedence;
 mod serve;
 
 use super::{
@@ -20,7 +20,6 @@ use crate::{
     member::portion::LotRoom,
     require,
 };
-use bystander::Bystander;
 use bytes::Bytes;
 use std::{
     cell::Cell,
@@ -112,7 +111,9 @@ pub(crate) struct Dealer {
     /// Whether this party has had a turn in the session.
     has_begun: bool,
     pacing: Pacing,
-    bystander: Bystander,
+    precedence: precedence::Precedence,
+    /// Whether it leaves new lots of stock to the others.
+    pub stands_back: bool,
     /// The lots that it deals for.
     pub room: LotRoom,
     /// Whether it deals no lot at all for now.
@@ -199,12 +200,11 @@ impl Dealer {
 
     /// Deals for a lot, or deals again what an earlier incarnation left incomplete.
     fn deal_lot(&mut self, cx: &mut Cx, session: &Session, holdouts: Holdouts) -> Option<()> {
-        let stands_back = self.bystander.stands_back(cx, session);
         let is_due = |lot: &&Lot| {
             let slot = Slot::Lot(lot.id);
             let is_open = match session.dealing_in(slot, cx.me) {
                 Some(posted) => !posted.complete && !self.disowned.contains(&lot.id),
-                None if stands_back && matches!(lot.usage, LotUse::Stock(_)) => false,
+                None if self.stands_back && matches!(lot.usage, LotUse::Stock(_)) => false,
                 None => session.is_next(slot, cx.me),
             };
             is_open && !self.drafts.contains_key(&slot)

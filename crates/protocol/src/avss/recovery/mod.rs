@@ -81,7 +81,9 @@ impl Recovery {
         for (party, _) in self.pleas.due(cx, session.pleas_for_repairs()) {
             cx.motion(session, Motion::Second(party));
         }
-        let missing = receiver.missing_inputs().map(|id| &session.avss.dealings[&id]);
+        // Shares that it has not sought yet are not missing.
+        let missing = receiver.missing_inputs().filter(|_| !receiver.yields_to_own_book);
+        let missing = missing.map(|id| &session.avss.dealings[&id]);
         let missing: Vec<_> =
             missing.filter(|input| input.complete && holdings.headers.has(input.id)).collect();
         let masks = Vec::from_iter(spoilt_masks(session).filter(|mask| !holdings.holds(mask.id)));

@@ -1,5 +1,6 @@
 //! Lots among seven parties, of which two may lie, with no night around them.
 
+mod bystander;
 mod forecast;
 mod king;
 mod refill;

@@ -318,3 +318,51 @@ fn an_exposure_passes_over_a_holder_whose_long_delta_is_bad_and_one_that_stalls_
     });
     assert_eq!(held.unwrap().1, input.deltas[&ME]);
 }
+
+#[test]
+fn while_its_own_book_goes_first_it_takes_up_only_books_that_wait_for_it_and_asks_for_no_repair() {
+    let mut rig = Rig::long();
+    rig.receiver.yields_to_own_book = true;
+    let inputs = [2, 3, 4].map(|dealer| Input::honest(&rig.bench, dealer));
+    let ids = inputs.each_ref().map(|input| rig.begin(input));
+    for id in &ids[1..] {
+        assert_eq!(rig.bench.cast(0..6, Motion::Ack(*id)), None);
+    }
+    let session = rig.bench.ledger.sessions.values_mut().next().unwrap();
+    session.avss.dealings.get_mut(&ids[2]).unwrap().complete = true;
+    let stock = Stockroom::open(&mut rig.station.disk, session.id);
+    let mut recovery = Recovery::default();
+    let mut fetched_after = |rig: &mut Rig, seconds| {
+        for seconds in [seconds, 0] {
+            rig.station.now += Duration::from_secs(seconds);
+            rig.station.turn(&rig.bench, |cx, session| {
+                rig.receiver.advance(cx, session, &mut rig.holdings, &mut rig.blobs);
+                recovery.advance(cx, session, &rig.receiver, &mut rig.holdings, &stock);
+            });
+        }
+        ids.map(|id| !rig.awaited(Whole::Delta(id)).is_empty())
+    };
+    assert_eq!([0, 100].map(|seconds| fetched_after(&mut rig, seconds)), [[false, true, false]; 2]);
+    rig.receiver.yields_to_own_book = false;
+    assert_eq!(fetched_after(&mut rig, 100), [true; 3]);
+    assert!(rig.station.io.votes.is_empty());
+}
+
+#[test]
+fn a_dispersed_delta_is_rebuilt_only_once_its_pieces_stop_coming() {
+    let mut rig = Rig::long();
+    let input = Input::honest(&rig.bench, 2);
+    let (id, pieces) = (rig.begin(&input), rig.pieces(&input, ME));
+    rig.bench.cast(0..6, Motion::Ack(id));
+    input.disperse(&mut rig.bench, id, &[ME]);
+    let blob = rig.bench.session().avss.dealings[&id].dispersed[&ME];
+    assert_eq!(rig.bench.cast(0..5, Motion::Hold(id, set([ME]), blob)), None);
+    let is_rebuilt_after = |rig: &mut Rig, seconds| {
+        rig.station.now += Duration::from_secs(seconds);
+        rig.run(0);
+        !rig.station.awaits(crate::dispersal::Topic::Fragment(blob)).is_empty()
+    };
+    assert!(!is_rebuilt_after(&mut rig, 9));
+    rig.station.hear(2, Topic::Piece(Whole::Delta(id), 0), pieces[0].clone());
+    assert_eq!([0, 9, 1].map(|seconds| is_rebuilt_after(&mut rig, seconds)), [false, false, true]);
+}
