@@ -101,7 +101,7 @@ impl Chase {
         }
     }
 
-    /// Notes that these parties have just been sent a piece of their Δ.
+    /// Notes that these parties have just been sent a piece of their Δ, or wait for the dealer to make one.
     pub fn note_pulls(&mut self, now: Duration, parties: PartySet) {
         self.pulled.extend(parties.iter().map(|party| (party, now)));
     }

@@ -50,6 +50,8 @@ waits! {
     /// Nor while pieces of that book have been in the making for this long.
     /// Among 100 members, those in the making take about two seconds of one core.
     OwnPieces = 3.0;
+    /// For more parties to order the same piece of a long book. It is about the time between two orders of one party.
+    Abreast = 2.0;
     /// For a late book to move on, before other work gets its turn again. Its peers first check their slips.
     OwnBook = 10.0;
     /// Between two looks at a full uplink, which gives no sign when it has drained.

@@ -179,7 +179,9 @@ impl Dealer {
                     };
                     let mut long = self.long.as_mut().filter(|book| book.header == dealing.header);
                     if let Some(book) = &mut long {
-                        chase.note_pulls(cx.now(), std::mem::take(&mut book.pulling));
+                        let pulling =
+                            std::mem::take(&mut book.pulling) | book.orders.kept_waiting();
+                        chase.note_pulls(cx.now(), pulling);
                     }
                     let maker = long.map(|book| &*book.maker);
                     let delta_of = |party| match (maker, draft.deltas.get(&party)) {
