@@ -15,6 +15,9 @@ const DIGEST_LEN: usize = size_of::<Digest>();
 const STRIPE: usize = 4096;
 /// The bytes of each shard that are hashed together: enough to fill the hash's vectors.
 const SEGMENT: usize = 4 * STRIPE;
+/// The bytes of each shard that are decoded together. Each call to the decoder has a high fixed cost, and it
+/// holds several times as many shards as there are parties.
+const DECODED: usize = 8 * STRIPE;
 const SHARD: &str = "tidewater 1 blob shard";
 const NODE: &str = "tidewater 1 blob node";
 const SUPPORTED: &str = "the code takes up to 256 equal shards of even length";
@@ -208,19 +211,25 @@ fn restore(committee: Committee, held: &[(Party, &[u8])]) -> Vec<u8> {
     let width = held[0].1.len();
     let parities = committee.n - originals;
     let mut data = vec![0; originals * width];
-    // Each call to the decoder has a high fixed cost, so it takes the shards whole.
-    let mut decoder = ReedSolomonDecoder::new(originals, parities, width).expect(SUPPORTED);
-    for &(party, shard) in held {
-        if party < originals {
-            data[party * width..][..width].copy_from_slice(shard);
-            decoder.add_original_shard(party, shard).expect(SUPPORTED);
-        } else {
-            decoder.add_recovery_shard(party - originals, shard).expect(SUPPORTED);
+    let mut rows = Vec::from_iter(data.chunks_mut(width).map(|row| row.chunks_mut(DECODED)));
+    let cut = |columns| (columns, Vec::from_iter(rows.iter_mut().filter_map(Iterator::next)));
+    let bands: Vec<(Range<usize>, _)> = crate::ranges(width, DECODED).map(cut).collect();
+    bands.into_par_iter().for_each(|(columns, mut plain)| {
+        let mut decoder =
+            ReedSolomonDecoder::new(originals, parities, columns.len()).expect(SUPPORTED);
+        for &(party, shard) in held {
+            let shard = &shard[columns.clone()];
+            if party < originals {
+                plain[party].copy_from_slice(shard);
+                decoder.add_original_shard(party, shard).expect(SUPPORTED);
+            } else {
+                decoder.add_recovery_shard(party - originals, shard).expect(SUPPORTED);
+            }
         }
-    }
-    for (party, shard) in decoder.decode().expect(SUPPORTED).restored_original_iter() {
-        data[party * width..][..width].copy_from_slice(shard);
-    }
+        for (party, shard) in decoder.decode().expect(SUPPORTED).restored_original_iter() {
+            plain[party].copy_from_slice(shard);
+        }
+    });
     data
 }
 

@@ -12,6 +12,7 @@ use crate::{
         waits::Wait,
     },
     ledger::{Blob, BlobKind, Session},
+    require,
 };
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -99,8 +100,8 @@ impl Blobs {
     fn regain(&mut self, cx: &mut Cx, session: &Session, id: BlobId) {
         if !matches!(session.blobs[&id].kind, BlobKind::Delta(_, owner) if owner != cx.me) {
             self.obtain(cx, session, id);
-        } else if let Ok((_, encoded)) = self.rebuild(cx, session, id) {
-            self.fragments.put(cx.disk, id, encoded.fragment(cx.me));
+        } else if let Some((.., fragment)) = self.rebuild(cx, session, vec![id]).pop() {
+            self.fragments.put(cx.disk, id, fragment);
         }
     }
 
@@ -160,51 +161,69 @@ impl Blobs {
 
     /// Seeks a whole blob from its fragments.
     pub fn obtain(&mut self, cx: &mut Cx, session: &Session, id: BlobId) -> Wholeness {
-        if self.wholes.has(id) {
-            return Wholeness::Here;
+        self.obtain_each(cx, session, [id]);
+        match (self.wholes.has(id), self.corrupt.contains(&id)) {
+            (true, _) => Wholeness::Here,
+            (false, true) => Wholeness::Corrupt,
+            (false, false) => Wholeness::Sought,
         }
-        match self.rebuild(cx, session, id) {
-            Ok((bytes, encoded)) => {
-                self.keep(cx, session, id, bytes, encoded.fragment(cx.me));
-                Wholeness::Here
-            }
-            Err(whole) => whole,
+    }
+
+    /// Seeks several, and decodes side by side those whose fragments have come.
+    pub fn obtain_each(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        ids: impl IntoIterator<Item = BlobId>,
+    ) {
+        let lacking = Vec::from_iter(ids.into_iter().filter(|id| !self.wholes.has(*id)));
+        for (id, bytes, fragment) in self.rebuild(cx, session, lacking) {
+            self.keep(cx, session, id, bytes, fragment);
         }
     }
 
     /// The same, but it saves nothing, and gives the bytes once. A corrupt blob has none.
     pub fn take(&mut self, cx: &mut Cx, session: &Session, id: BlobId) -> Option<Bytes> {
-        match self
-            .wholes
-            .get(cx.disk, id)
-            .ok_or(())
-            .or_else(|()| self.rebuild(cx, session, id).map(|it| it.0))
-        {
-            Ok(bytes) => Some(bytes),
-            Err(whole) => (whole == Wholeness::Corrupt).then(Bytes::new),
-        }
+        let saved = self.wholes.get(cx.disk, id);
+        let bytes = saved.or_else(|| Some(self.rebuild(cx, session, vec![id]).pop()?.1));
+        bytes.or_else(|| self.corrupt.contains(&id).then(Bytes::new))
     }
 
+    /// Seeks these blobs, and returns those that it could rebuild now, each with this party's fragment.
     fn rebuild(
         &mut self,
         cx: &mut Cx,
         session: &Session,
+        ids: Vec<BlobId>,
+    ) -> Vec<(BlobId, Bytes, Bytes)> {
+        let (committee, me) = (cx.committee, cx.me);
+        let gathered = ids.into_iter().filter_map(|id| Some((id, self.gather(cx, session, id)?)));
+        let decode = |(id, fragments)| {
+            let rebuilt = blob::rebuild(committee, &session.blobs[&id].root, &fragments);
+            rebuilt.map(|(bytes, encoded)| (id, bytes, encoded.fragment(me))).ok_or(id)
+        };
+        let decoded: Vec<_> = Vec::from_iter(gathered).into_par_iter().map(decode).collect();
+        self.corrupt.extend(decoded.iter().filter_map(|it| it.as_ref().err()));
+        decoded.into_iter().flatten().collect()
+    }
+
+    /// Seeks fragments of a blob, and hands them over once there are enough.
+    fn gather(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
         id: BlobId,
-    ) -> Result<(Bytes, blob::Encoded), Wholeness> {
-        if self.corrupt.contains(&id) {
-            return Err(Wholeness::Corrupt);
-        }
+    ) -> Option<BTreeMap<Party, Bytes>> {
+        require(!self.corrupt.contains(&id))?;
         let blob = &session.blobs[&id];
-        if !blob.is_available(cx.committee) {
-            return Err(Wholeness::Sought);
-        }
+        require(blob.is_available(cx.committee))?;
         let under_way: u64 = self.rebuilds.values().map(|rebuild| rebuild.len).sum();
         if !self.rebuilds.contains_key(&id) && under_way >= cx.limits.tuning.rebuilt_bytes {
             // One that nobody wants any more gives up its place on the next turn.
             if self.rebuilds.values().any(|rebuild| !rebuild.is_wanted) {
                 cx.wake_at(cx.now() + cx.wait(Wait::Room));
             }
-            return Err(Wholeness::Sought);
+            return None;
         }
         let Rebuild { len, is_wanted, holders, fragments: found } =
             self.rebuilds.entry(id).or_default();
@@ -228,14 +247,9 @@ impl Blobs {
                 );
             }
         }
-        if found.len() <= cx.committee.t() {
-            return Err(Wholeness::Sought);
-        }
+        require(found.len() > t)?;
         cx.again();
-        let rebuilt = blob::rebuild(cx.committee, &blob.root, found);
-        self.rebuilds.remove(&id);
-        self.corrupt.extend(rebuilt.is_none().then_some(id));
-        rebuilt.ok_or(Wholeness::Corrupt)
+        Some(self.rebuilds.remove(&id)?.fragments)
     }
 
     pub fn serve_fragment(&self, view: &mut View, session: &Session, id: BlobId) -> Serve {

@@ -69,11 +69,11 @@ impl Products {
         // The wait runs only while a king that could answer owes a product that could be rebuilt.
         let is_late = overdue.clone().any(|(king, _)| askable.contains(*king))
             && self.lull.is_over(cx, self.served, lacking.len(), patience);
-        let rebuilt: Vec<_> =
-            overdue.filter(|(king, _)| is_late || !askable.contains(*king)).collect();
-        for (_, blob) in rebuilt {
-            blobs.obtain(cx, session, *blob);
-        }
+        let rebuilt: Vec<_> = overdue
+            .filter(|(king, _)| is_late || !askable.contains(*king))
+            .map(|it| it.1)
+            .collect();
+        blobs.obtain_each(cx, session, rebuilt);
         let saved = named.iter().filter(|(_, blob)| blobs.wholes.has(*blob));
         self.here = self.here | saved.map(|(king, _)| *king).collect();
 
