@@ -1,5 +1,7 @@
 # Books before stock
 
+> **Since then.** Every session's turns are bounded, and [a late book goes ahead of other banks' books too](work-that-still-counts.md).
+
 Marks: **(m)** is measured, and **(c)** is calculated.
 
 ## The problem

@@ -794,6 +794,8 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [sighup-ended-a-waiting-node](sighup-ended-a-waiting-node.md) | SIGHUP ended a node that did not serve yet |
 | [simulator-misreads-a-kept-nights-fold](simulator-misreads-a-kept-nights-fold.md) | The simulator misread a kept night's fold |
 | [slow-absentee-never-follows](slow-absentee-never-follows.md) | A member behind a slow path never followed a change of roster |
+| [slow-bank-puts-its-book-last](slow-bank-puts-its-book-last.md) | A slow bank worked on the others' books and the stock before its own book had left |
+| [slow-engine-replays-the-past](slow-engine-replays-the-past.md) | A slow engine worked on lots that had long ended, and then held the night at step 0 |
 | [slow-member-loses-a-kept-night](slow-member-loses-a-kept-night.md) | One slow bank and one dead one made a kept night unreadable |
 | [slow-path-never-links](slow-path-never-links.md) | No link came up over a round trip of more than 6 s |
 | [small-disk-drops-a-banks-copies](small-disk-drops-a-banks-copies.md) | A bank that was restored onto a small disk erased its copies at every holder |

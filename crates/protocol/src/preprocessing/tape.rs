@@ -251,3 +251,32 @@ impl Tape {
         Some(stock)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LotId, bench::Bench};
+    use tidewater_algebra::{Pattern, ring::Modulus};
+
+    #[test]
+    fn a_laggard_seeks_what_is_awaited_and_then_each_kinds_next_and_last_what_is_behind_a_screen() {
+        let kind =
+            |digits| Item::Products { modulus: Modulus::ring(digits), pattern: Pattern::TRIPLE };
+        let [screened, long, short] = [3, 2, 1].map(kind);
+        let mut session = Bench::open(0).session().clone();
+        session.terms.demand = [(screened, 900), (long, 400), (short, 20)].into_iter().collect();
+        session.terms.screened = [(screened, 900)].into_iter().collect();
+        let spans =
+            [(screened, 0..50), (long, 0..100), (long, 100..400), (short, 0..10), (short, 10..20)];
+        let tape = spans.map(|span| TapeEntry { lot: LotId(0), spans: [span].into() });
+        let order = |awaited: &[(Item, u64)]| {
+            let cursors =
+                Cursors { awaited: awaited.iter().copied().collect(), ..Cursors::default() };
+            let mut order = [0, 1, 2, 3, 4];
+            order.sort_by_key(|index| cursors.rank(&session, &tape[*index]));
+            order
+        };
+        assert_eq!(order(&[]), [1, 3, 2, 4, 0]);
+        assert_eq!(order(&[(screened, 1), (short, 11)]), [3, 4, 0, 1, 2]);
+    }
+}

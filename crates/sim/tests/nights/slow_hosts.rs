@@ -164,6 +164,41 @@ fn a_restless_member_deals_stock_only_if_the_others_lack_a_quorum() -> Outcome {
     Ok(())
 }
 
+/// Whether party 3 helps with the last lot, if it gets nothing of the first three until then, and party 1 has taken
+/// this step after the sixth. The result then needs it.
+fn helps_while_it_is_behind(step: Step) -> Outcome<bool> {
+    use tidewater_protocol::{Request, Topic, avss::Slot};
+    let mut world = World::new(long_night(4, Program { lanes: 2400, ..PRODUCTS }, 300));
+    world.reach(0, Milestone::Opened)?;
+    let third = *world.session(0).unwrap().preprocessing.lots.keys().nth(2).unwrap();
+    world.set_snare(move |packet| match packet.answers {
+        Some(Request::In(_, Topic::Avss(topic))) if packet.to == 3 => {
+            topic.slot().is_none_or(|slot| matches!(slot, Slot::Lot(lot) if lot <= third))
+        }
+        _ => false,
+    });
+    world.run_until(|world| world.session(0).unwrap().online.attempt.tape.len() >= 6)?;
+    let opened = *world.session(0).unwrap().preprocessing.lots.keys().last().unwrap();
+    world.play([step])?;
+    world.reach(0, Milestone::Stocked)?;
+    let session = world.session(0).unwrap();
+    let last = session.preprocessing.lots.values().last().unwrap();
+    assert!(last.id > opened, "the night has too few lots");
+    let has_acked = last.dealings.values().any(|id| session.avss.dealings[id].acks.contains(3));
+    world.set_snare(|_| false);
+    world.play([Step::Feed(set([1])), Step::Crash(set([2]))])?;
+    world.reach(0, Milestone::Delivered)?;
+    Ok(has_acked)
+}
+
+#[test]
+fn a_member_that_is_behind_leaves_new_lots_to_the_others_unless_they_need_it() -> Outcome {
+    assert!(!helps_while_it_is_behind(Step::Wait(ms(0)))?);
+    assert!(helps_while_it_is_behind(Step::Gag(set([1]), Traffic::Dealings))?);
+    assert!(helps_while_it_is_behind(Step::Gag(set([1]), Traffic::Reductions))?);
+    Ok(())
+}
+
 #[test]
 #[ignore = "a measurement: run it with --ignored --nocapture"]
 fn the_cost_of_each_slow_host() {

@@ -135,6 +135,10 @@ impl Dealer {
     fn proof_due(&mut self, cx: &Cx, session: &Session) -> Option<Duration> {
         let own = self.unfinished.as_mut().filter(|own| own.dealt.is_running())?;
         require(session.is_long(own.purpose.slot()) && session.takes_books())?;
+        // A machine that cannot keep up with the stock needs no further proof of being slow.
+        if self.stands_back {
+            return Some(cx.now());
+        }
         let has_book = |bank: &Party| session.inputs_of(*bank).iter().any(Option::is_some);
         if own.due.is_none() && cx.others().iter().filter(has_book).count() > cx.committee.t() {
             own.due = Some(cx.now() + Wait::OwnProof.after(cx, cx.now() - own.since));
@@ -271,6 +275,9 @@ mod tests {
             })
         };
         assert_eq!([0, 0, 19].map(|seconds| takes_step_at(&mut rig, seconds)), [true; 3]);
+        rig.dealer.stands_back = true;
+        assert!(!takes_step_at(&mut rig, 19));
+        rig.dealer.stands_back = false;
         let own = rig.dealing().clone();
         let (revision, label) = own.book.unwrap();
         let Dealing { purpose, seeded, header, .. } = own;
@@ -363,6 +370,7 @@ mod tests {
             assert!(has_precedence(&mut rig, 12, (pullers, 1)));
             assert_eq!(has_precedence(&mut rig, 21, (0, 0)), lasts);
             assert!(!has_precedence(&mut rig, 22, (0, 0)));
+            assert!(has_precedence(&mut rig, 60, (3, 2)));
         }
     }
 

@@ -5,7 +5,7 @@
 //! each other's books without them. Such a bank still fetches its Δ of a book that waits for nothing else, which
 //! spares that dealer a dispersal.
 //!
-//! It ends when the book stops moving, whatever the cause. Only more than t parties together count as movement, so
+//! It lapses while the book does not move, whatever the cause. Only more than t parties together count as movement, so
 //! liars cannot make it last.
 
 use crate::{
@@ -17,7 +17,9 @@ use tidewater_base::{Party, PartySet};
 
 #[derive(Default)]
 pub(super) struct Precedence {
-    /// When it ends, unless the book moves.
+    /// Whether the machine has been late with this book, after a quorum of others.
+    is_earned: bool,
+    /// When it lapses, unless the book moves.
     until: Option<Duration>,
     /// The parties that have been sent a piece since the book last moved.
     pullers: PartySet,
@@ -36,7 +38,8 @@ impl Precedence {
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, is_late: bool) {
         let held = self.holds();
         let has_moved = self.pullers.len() > cx.committee.t();
-        if held && has_moved || is_late && (held || is_among_the_last(cx, session)) {
+        self.is_earned = self.is_earned || is_late && is_among_the_last(cx, session);
+        if self.is_earned && (has_moved || is_late) {
             (self.until, self.pullers) =
                 (Some(cx.now() + cx.wait(Wait::OwnBook)), PartySet::default());
         }
