@@ -168,7 +168,7 @@ fn a_restless_member_deals_stock_only_if_the_others_lack_a_quorum() -> Outcome {
 /// this step after the sixth. The result then needs it.
 fn helps_while_it_is_behind(step: Step) -> Outcome<bool> {
     use tidewater_protocol::{Request, Topic, avss::Slot};
-    let mut world = World::new(long_night(4, Program { lanes: 2400, ..PRODUCTS }, 300));
+    let mut world = World::new(long_night(4, Program { lanes: 2400, wide: true, ..PRODUCTS }, 300));
     world.reach(0, Milestone::Opened)?;
     let third = *world.session(0).unwrap().preprocessing.lots.keys().nth(2).unwrap();
     world.set_snare(move |packet| match packet.answers {
