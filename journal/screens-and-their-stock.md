@@ -27,11 +27,13 @@ The lots took 19 s from their order, and twice that where a slow member had to d
 | --- | --- | --- |
 | **Head starts by depth.** A screen with none inside it gets one flag in 64, and each one around it three times as many, within a quarter of the sure stock | No lot is made after the cut-off up to 13.5% notable groups and 1.6% sums of squares, where the bounds were 2.9 and 0.86% (c) | 169 MiB more stock ahead, or 1.3 GB sent. The lab's books had made 0.5 GB of that after the cut-off. With no floor it is 23 MiB less (c) |
 | **A screen with stock goes first, and one without is put off** until all other work has run out | With stock, 26 rounds in place of 32, and the chain's first 17 travel with the cells. Without, the cells' last six rounds run during the wait, and not after it (c) | None that we know |
-| **The step in flight is cut into four** | A round takes the hops or the computing, and not their sum. That is about 0.3 s in each of 17 rounds (c) | Three times as many steps. No more stock is in flight |
+| **The step in flight is cut into four** | A round takes the hops or the computing, and not their sum. That is about 0.3 s in each of 17 rounds (c) | Three times as many steps. No more stock is in flight, but it lies beyond the last checkpoint. So a least window gives about a fifth less in each round of lots, which matters only where their trips take longer than their bytes (c) |
 | **Fewer saved wires** in a window that holds all the stock | Two saves in place of five or six, at 0.2 to 0.4 s of disk each (c, m). In the simulator, 3 in place of 7 (m) | A restart replays up to 512 MiB of stock in place of 139 |
 
 Screens share most kinds of item, so one that passes more than its own head start may use those of later screens. They are then made again while it runs.
 Which screens are put off follows from the plan and the counts, so every party has the same steps. Votes for stock are as they were: t+1 must name it, and the terms bound it.
+
+The plan's `REVISION` stays, although a plan with screens now opens other steps. It is in the fingerprint that filers check, and they deal what they did. The new pace gives these plans another `method`, which members compare.
 
 ## Wrong guesses
 
