@@ -4,7 +4,6 @@ use crate::{
     Controls, Error, KeyList, Labels, Layout, Rejects, Salt, Source, Totals,
     control::Control,
     currency::{check_known, check_symbol},
-    days::Moment,
     decimal::is_number,
     entries::{Demands, Entries, Read},
     filter::set_date,
@@ -14,8 +13,8 @@ use crate::{
     layout::{Seen, Shape},
     roles::{all_of, check_roles},
     rows::{Fit, Rows, check_cut, check_split, ends_in_quotes},
-    secret::{Cleaning, Listing},
-    sheet::outside::{check_above, check_unread, is_set_apart},
+    secret::{Cleaning, Listing, Notes},
+    sheet::outside::{amount_above, check_above, check_unread, is_set_apart},
     sheet::{Sheet, Text, check_filters, decode_for, find, find_all, folder_columns},
     words::{is_faulty_amount, is_name},
 };
@@ -195,6 +194,7 @@ fn read(
     }
 
     let unpinned = Shape::default();
+    let is_stated = demands.has_net || files.iter().any(|file| file.reading.expect_rows.is_some());
     let wants_rejects = files.iter().any(|file| file.reading.rejects);
     let rejects = wants_rejects.then(|| Rejects::new(inputs));
     let mut book = Book { rejects, ..Book::default() };
@@ -211,16 +211,16 @@ fn read(
             let own = files.iter().position(|file| ptr::eq(file, sheet.text.source));
             let layout = own.and_then(|at| layouts[at].as_ref());
             let shape = layout.map_or(&unpinned, |layout| &layout.shape);
-            let read = entries.add(part, shape, &mut book.rejects)?;
+            let mut read = entries.add(part, shape, &mut book.rejects)?;
+            let notes = (sheet.secret.is_some() && !demands.was_filed)
+                .then(|| Notes::new((sheet, keys, &read), shape.note_lines(), is_stated));
             for other in unread.iter().filter(|other| ptr::eq(other.source, sheet.text.source)) {
                 // The job's own tables have labels and numbers too, but only in their own columns.
                 let public = public_places(other);
+                let has_amount = |rows: &Rows| rows.amounts().any(|at| !public.contains(&at));
                 let goes_on = |rows: &Rows| {
-                    let has_amount = rows.amounts().any(|at| !public.contains(&at));
-                    let may_be_row = || may_have_a_key(rows, keys) && !read.is_counted_by(rows);
-                    let is_row =
-                        || is_entry(rows, keys, axes) || (!demands.was_filed && may_be_row());
-                    (axes > 0 && has_amount && is_row()) || is_faulty_entry(rows, keys, axes)
+                    (axes > 0 && has_amount(rows) && is_entry(rows, keys, axes))
+                        || is_faulty_entry(rows, keys, axes)
                 };
                 // Its own header may have the key's columns in other places.
                 let key = &columns(&input.array)[..axes];
@@ -228,16 +228,22 @@ fn read(
                     let is_key = |at| own.places.iter().flatten().any(|place| *place == at);
                     let is_amount = |at| !public.contains(&at) && !is_key(at);
                     check_unread(&own, other, |rows| {
-                        axes > 0 && keys.may_name(rows) && rows.amounts().any(is_amount)
+                        axes > 0 && keys.fit_of_row(rows) > Fit::No && rows.amounts().any(is_amount)
                     })?;
                 }
                 if check_unread(sheet, other, goes_on)? {
                     unread_sheets.extend(other.sheet.clone());
                 }
+                notes.iter().try_for_each(|notes| notes.check_sheet(other, has_amount))?;
             }
             unread_sheets.extend_from_slice(&sheet.text.hidden);
             if let Some(code) = demands.currency.filter(|_| layout.is_none()) {
                 check_known(sheet, &input.array.name, read.seen.open_marks(), code)?;
+            }
+            if let Some((notes, listing)) = notes.zip(listing.as_ref()) {
+                notes.check_titles(demands.vouches_for(sheet))?;
+                read.seen.note_lines = Some(notes.count());
+                read.seen.key_digits.clone_from(&listing.digits);
             }
             // A nil return may be a bare header.
             if read.rows > 0 {
@@ -248,7 +254,7 @@ fn read(
                 let needed: Vec<_> = beside.flat_map(|own| own.places.concat()).collect();
                 check_split(sheet, &needed, &public_places(sheet.text), shape.code_digits())?;
                 check_cut(sheet)?;
-                check_above(sheet, |rows| may_be_whole_entry(rows, keys, axes, &read))?;
+                check_above(sheet, |rows| may_be_whole_entry(rows, keys, &read))?;
             }
             if read.rows == 0 {
                 check_nil_return(sheet, keys, read.notices)?;
@@ -417,21 +423,6 @@ fn is_faulty_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
         && (0..column).all(|at| keys.fit(rows.field(at)).is_label())
 }
 
-/// Whether a row has a number and what may be a secret key, either in their places, or among as many
-/// fields as the table has.
-fn may_have_a_key(rows: &Rows, keys: &Keys) -> bool {
-    let filled = || (0..rows.width()).filter(|at| rows.has_value(*at));
-    let named = rows.sheet.fields.iter().filter(|name| !name.is_empty()).count();
-    let is_key =
-        |at| keys.fit(rows.at(at)) == Fit::Maybe && rows.amounts().any(|other| other != at);
-    let is_in_place = rows.is_amount(rows.sheet.places[rows.sheet.places.len() - 1][0]);
-    let is_joined = rows.sheet.secret.is_some_and(|column| rows.sheet.places[column].len() > 1);
-    let has_key =
-        || filled().any(is_key) || (is_joined && filled().count() > rows.amounts().count());
-    rows.sheet.secret.is_some()
-        && ((is_in_place && keys.may_name(rows)) || (filled().count() == named && has_key()))
-}
-
 /// Tells `new/fx,900.00` from an export's detail, such as `Rows,2`.
 fn may_be_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
     let amount = &*rows.number_at(rows.sheet.places[column][0]);
@@ -441,15 +432,11 @@ fn may_be_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
 }
 
 /// Tells `new/fx,900` from a detail that adjoins the header: a date, or the count of the table's rows.
-/// What may be a secret key need not adjoin it.
-fn may_be_whole_entry(rows: &Rows, keys: &Keys, column: usize, read: &Read) -> bool {
-    let amount = &*rows.number_at(rows.sheet.places[column][0]);
-    let may_be_key = keys.may_name(rows);
-    let is_count =
-        if may_be_key { read.is_counted_by(rows) } else { amount.parse() == Ok(read.rows) };
-    let is_detail = is_count || Moment::of(amount, None).is_some();
-    rows.fills_the_header()
-        && is_number(amount)
-        && !is_detail
-        && (may_be_key || !is_set_apart(rows))
+/// What may be a secret key is left to [`Notes`].
+fn may_be_whole_entry(rows: &Rows, keys: &Keys, read: &Read) -> bool {
+    amount_above(rows).is_some_and(|amount| match keys.fit_of_row(rows) {
+        Fit::No => amount.parse() != Ok(read.rows) && !is_set_apart(rows),
+        Fit::Word | Fit::Maybe => false,
+        Fit::Alike | Fit::Listed => !read.is_counted_by(rows),
+    })
 }

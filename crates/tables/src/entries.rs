@@ -7,9 +7,11 @@ mod subtotals;
 mod unmarked;
 
 use crate::{
-    Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Subtotals, Totals, Unknown,
+    DecimalMark, Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Subtotals, Totals,
+    Unknown,
     control::Sums,
     currency::check_columns,
+    decimal::parse_unrounded,
     format_decimal,
     ids::Ids,
     keys::Keys,
@@ -52,6 +54,11 @@ pub(crate) struct Read {
     pub seen: Seen,
     /// Whether that count could as well be a secret key's amount, since a row has one like it.
     has_amounts_like_it: bool,
+    /// The input's places, and whether most amounts have none.
+    scale: u32,
+    is_whole: bool,
+    /// The net and the gross of the rows, which a summary may repeat.
+    sums: [i128; 2],
 }
 
 impl Read {
@@ -59,6 +66,20 @@ impl Read {
     pub fn is_counted_by(&self, line: &Rows) -> bool {
         let amount = line.number_at(line.sheet.places[line.sheet.places.len() - 1][0]);
         amount.parse() == Ok(self.rows) && !self.has_amounts_like_it
+    }
+
+    /// Whether a line outside the table has a number that is like its amounts, and is no total of them.
+    pub fn could_have(&self, line: &Rows) -> bool {
+        let is_like = |own: Unrounded| {
+            let is_whole = own.rest == 0 && own.units % 10i128.saturating_pow(self.scale) == 0;
+            let is_exact = own.rest == 0 || line.sheet.reading().round.is_some();
+            let is_sum = self.rows > 1 && self.sums.contains(&own.units);
+            is_exact && (self.is_whole || !is_whole) && !is_sum
+        };
+        line.amounts().any(|at| {
+            let marks = [DecimalMark::Point, DecimalMark::Comma].into_iter();
+            marks.flat_map(|it| parse_unrounded(&line.number_at(at), it, self.scale)).any(is_like)
+        })
     }
 }
 
@@ -174,7 +195,7 @@ impl<'a, 'k> Entries<'a, 'k> {
         let mut rollups = Rollups::new(sheet, self.units.len(), may_have_sums);
         let (open, mut named) = (keys.open_column().filter(|_| may_have_sums), Named::default());
         let (unit, mut least_whole) = (10i128.saturating_pow(array.scale), u128::MAX);
-        let mut signs = Signs::default();
+        let (mut signs, mut wholes, mut gross) = (Signs::default(), 0, 0i128);
         // A file's last line states the totals of that file alone.
         let last = sheet.text.control.iter().map(|it| (it, "its last line"));
         let others = sheet.text.other_controls.iter().map(|it| (it, "its control line"));
@@ -208,7 +229,9 @@ impl<'a, 'k> Entries<'a, 'k> {
             count += 1;
             if sheet.secret.is_some() && amount.units % unit == 0 {
                 least_whole = least_whole.min((amount.units / unit).unsigned_abs());
+                wholes += 1;
             }
+            gross = gross.saturating_add(amount.units.saturating_abs());
             net = net.and_then(|it| it.checked_add(amount));
             if let Some(position) = position {
                 marks.note(rows, position, amount);
@@ -277,11 +300,14 @@ impl<'a, 'k> Entries<'a, 'k> {
             marks,
             names_currency: numbers.names_currency(),
             total_lines: rows.total_lines(),
+            ..Seen::default()
         };
+        let (is_whole, sums) = (2 * wholes >= count, [net.map_or(0, |it| it.units), gross]);
         let count = count + rows.left_out;
         let has_amounts_like_it =
             least_whole <= 10 * u128::from(count) && i128::from(count) <= self.input.max / unit;
-        Ok(Read { rows: count, notices: rows.notices, seen, has_amounts_like_it })
+        let (notices, scale) = (rows.notices, array.scale);
+        Ok(Read { rows: count, notices, seen, has_amounts_like_it, scale, is_whole, sums })
     }
 
     /// A copy adds the same to every entry, however it was saved, sorted or summed up.

@@ -376,12 +376,14 @@ impl<'a> Keys<'a> {
         self.axes.iter().map(|axis| axis.fit(text)).max().unwrap_or(Fit::No)
     }
 
-    /// Whether each axis could have the current row's label.
-    pub fn may_name(&self, rows: &Rows) -> bool {
-        let mut axes = self.axes.iter().zip(self.first_column..);
-        self.find(rows).is_some()
-            || (rows.sheet.secret.is_some()
-                && axes.all(|(axis, column)| axis.fit(rows.field(column)) > Fit::No))
+    /// How well the current row's labels fit their axes, at the worst.
+    pub fn fit_of_row(&self, rows: &Rows) -> Fit {
+        let axes = self.axes.iter().zip(self.first_column..);
+        let fits = axes.map(|(axis, column)| axis.fit(rows.field(column)));
+        match self.find(rows) {
+            Some(_) => Fit::Listed,
+            None => fits.min().filter(|_| rows.sheet.secret.is_some()).unwrap_or(Fit::No),
+        }
     }
 
     /// Whether a row has one of the job's own labels in a key's column, or else in any. There a

@@ -35,6 +35,8 @@ pub const MAX_ROW_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fit {
     No,
+    /// It is a plain name, where all secret keys of the book have digits.
+    Word,
     /// It could be a secret key, and as well the word of a title.
     Maybe,
     /// It is a secret key of the book, has the shape of one, or has the right check digits.

@@ -7,6 +7,7 @@ mod cleaning;
 mod doubts;
 mod likeness;
 mod naming;
+mod notes;
 mod number;
 mod released;
 
@@ -14,7 +15,9 @@ pub use naming::{label_by_books, label_by_register};
 pub use number::Salt;
 pub(crate) use {
     cleaning::Cleaning,
+    doubts::Digits,
     likeness::Wording,
+    notes::Notes,
     number::{DIVIDER, KeyFlaw},
 };
 
@@ -59,6 +62,8 @@ impl KeyList {
 /// The keys of a book that is being read, from all of its inputs.
 pub(crate) struct Listing {
     pub list: KeyList,
+    /// For each part of the keys.
+    pub digits: Vec<Digits>,
     rule: KeyRule,
     positions: HashMap<Cleaned, usize>,
     /// The keys that share their number with another, or are unlike the others. A customer can choose a pair with
@@ -152,7 +157,15 @@ impl Listing {
             labels.push((position, label));
         }
         let list = KeyList { numbers, labels };
-        Ok(Self { list, rule, positions, flawed, likeness: OnceCell::new(), was_filed })
+        Ok(Self {
+            list,
+            digits: forms.digits(),
+            rule,
+            positions,
+            flawed,
+            likeness: OnceCell::new(),
+            was_filed,
+        })
     }
 
     /// The number of positions.

@@ -6,6 +6,7 @@
 use super::names::{self, DATE, NUMBER};
 use crate::{
     DecimalMark, Error, Reading,
+    secret::{DIVIDER, Digits},
     sheet::{Sheet, fields_of, fold},
 };
 use std::{collections::BTreeSet, fmt};
@@ -30,6 +31,10 @@ pub(crate) struct Shape {
     total_lines: Option<usize>,
     /// The width of the codes in the column after the amount, as of `001` and `120`.
     code_digits: Option<usize>,
+    /// How many lines outside each table had a number beside what could be a secret key.
+    note_lines: Option<usize>,
+    /// For each part of the secret keys, the width that zeros in front made up, or 0.
+    key_digits: Vec<usize>,
     /// Whether only the sample's amounts have said that the decimal mark is a comma.
     has_inferred_comma: bool,
 }
@@ -41,6 +46,9 @@ pub struct Seen {
     pub(crate) marks: Vec<String>,
     pub(crate) names_currency: bool,
     pub(crate) total_lines: usize,
+    /// Only a table of secret keys has these two.
+    pub(crate) note_lines: Option<usize>,
+    pub(crate) key_digits: Vec<Digits>,
 }
 
 impl Seen {
@@ -80,6 +88,10 @@ impl Shape {
         self.marks.extend(self.marks.is_empty().then(|| NONE.into()));
         let counts = seen.iter().map(|own| own.total_lines);
         self.total_lines = alike(counts).filter(|_| options.footer.is_some());
+        self.note_lines = seen.iter().filter_map(|own| own.note_lines).max();
+        let parts = seen.iter().map(|own| &own.key_digits).find(|parts| !parts.is_empty());
+        let width = |part: &Digits| part.width.filter(|_| part.fewest == part.width).unwrap_or(0);
+        self.key_digits = parts.into_iter().flatten().map(width).collect();
     }
 
     /// Takes in a layout's line, if it is one of these.
@@ -99,6 +111,12 @@ impl Shape {
             "decimal-mark" => value.parse().map(|mark| self.decimal = Some(mark)),
             "total-lines" => count().map(|count| self.total_lines = Some(count)),
             "code-digits" => count().map(|count| self.code_digits = Some(count)),
+            "note-lines" => count().map(|count| self.note_lines = Some(count)),
+            "key-digits" => {
+                let widths = value.split(DIVIDER).map(|width| width.trim().parse().ok());
+                let widths = widths.collect::<Option<_>>().map(|it| self.key_digits = it);
+                widths.ok_or("`key-digits` has a count for each part of a key, as 0|8 has".into())
+            }
             _ => return None,
         })
     }
@@ -131,6 +149,10 @@ impl Shape {
         self.code_digits
     }
 
+    pub fn note_lines(&self) -> Option<usize> {
+        self.note_lines
+    }
+
     /// Gives up what a command's own options say otherwise.
     pub fn yield_to(&mut self, own: &Reading, saved: &Reading) {
         self.has_inferred_comma = self.is_pinned()
@@ -158,6 +180,8 @@ impl Shape {
             !self.sheets.is_empty() && !self.sheets.iter().any(is_it)
         };
         let is_new_mark = |mark: &&String| !self.marks.is_empty() && !self.marks.contains(*mark);
+        let is_shorter =
+            |(part, width): (&Digits, &usize)| part.fewest.is_some_and(|it| it < *width);
         let change = if let Some(name) =
             lacked.min_by_key(Vec::len).and_then(|names| names.first().copied())
         {
@@ -170,6 +194,8 @@ impl Shape {
             format!("has amounts with a decimal {mark}")
         } else if let Some(mark) = seen.marks.iter().find(is_new_mark) {
             format!("has amounts whose format shows {mark:?}")
+        } else if seen.key_digits.iter().zip(&self.key_digits).any(is_shorter) {
+            "has keys with fewer digits, so it may have lost their zeros in front. That is".into()
         } else if self.total_lines.is_some_and(|count| count != seen.total_lines) && !is_vouched {
             format!(
                 "has {} lines with an amount below its rows, so it may be cut short, or have a row \
@@ -260,6 +286,11 @@ impl fmt::Display for Shape {
         self.decimal.iter().try_for_each(|mark| writeln!(f, "decimal-mark = {mark}"))?;
         self.marks.iter().try_for_each(|mark| writeln!(f, "format-mark = {mark}"))?;
         self.total_lines.iter().try_for_each(|count| writeln!(f, "total-lines = {count}"))?;
+        self.note_lines.iter().try_for_each(|count| writeln!(f, "note-lines = {count}"))?;
+        if self.key_digits.iter().any(|width| *width > 0) {
+            let widths = Vec::from_iter(self.key_digits.iter().map(usize::to_string));
+            writeln!(f, "key-digits = {}", widths.join(&DIVIDER.to_string()))?;
+        }
         self.code_digits.iter().try_for_each(|count| writeln!(f, "code-digits = {count}"))
     }
 }

@@ -146,7 +146,7 @@ impl Rows<'_> {
         let has_two_ends = |text: &str| {
             let is_row = |(key, rest): (&str, &str)| match fit(bare(key)) {
                 Fit::No => false,
-                Fit::Maybe => {
+                Fit::Word | Fit::Maybe => {
                     !rest.starts_with(' ')
                         && (is_number(bare(rest)) || is_faulty_amount(bare(rest)))
                 }
@@ -164,6 +164,7 @@ impl Rows<'_> {
         (is_named && self.has_amount())
             || labels().any(is_label)
             || (labels().any(|it| fit(it) == Fit::Maybe) && may_be_amount(amount))
+            || (labels().any(|it| fit(it) == Fit::Word) && is_faulty_amount(amount))
             || (self.only_field().is_some_and(has_two_ends) && !self.is_prose())
             || (has_number()
                 && pieces.clone().any(|it| !it.is_empty() && !is_number(it) && is_label(it)))

@@ -142,17 +142,26 @@ impl Forms {
         self.0.entry(forms).or_default().push(number);
     }
 
-    /// The numbers of the keys that are unlike the others, each with its flaw.
-    pub fn unlike(&self) -> impl Iterator<Item = (i128, KeyFlaw)> {
+    /// Each part of the keys that have the usual number of those.
+    fn parts(&self) -> Vec<Part> {
         let counts =
             tally(self.0.iter().flat_map(|(forms, keys)| keys.iter().map(|_| forms.len())));
         let usual =
             counts.iter().max_by_key(|(parts, keys)| (**keys, **parts)).map_or(0, |it| *it.0);
-        let parts = Vec::from_iter((0..usual).map(|at| {
+        Vec::from_iter((0..usual).map(|at| {
             Part::of(self.0.keys().filter(|forms| forms.len() == usual).map(|forms| forms[at]))
-        }));
+        }))
+    }
+
+    pub fn digits(&self) -> Vec<Digits> {
+        self.parts().into_iter().map(|part| part.digits).collect()
+    }
+
+    /// The numbers of the keys that are unlike the others, each with its flaw.
+    pub fn unlike(&self) -> impl Iterator<Item = (i128, KeyFlaw)> {
+        let parts = self.parts();
         let flawed = self.0.iter().filter_map(move |(forms, keys)| {
-            let flaw = match forms.len() == usual {
+            let flaw = match forms.len() == parts.len() {
                 true => forms.iter().zip(&parts).find_map(|(form, part)| part.flaw(*form))?,
                 false => KeyFlaw::OtherParts,
             };
@@ -162,11 +171,18 @@ impl Forms {
     }
 }
 
+/// How long one part of a book's keys is, where it has only digits.
+#[derive(Clone, Copy)]
+pub(crate) struct Digits {
+    /// The one width, if zeros make that up in some keys.
+    pub width: Option<usize>,
+    pub fewest: Option<usize>,
+}
+
 /// What all keys have in one of their parts.
 struct Part {
     has_only_dates: bool,
-    /// The one width of its digits, if zeros make that up in some keys.
-    width: Option<usize>,
+    digits: Digits,
 }
 
 impl Part {
@@ -180,13 +196,18 @@ impl Part {
                 Form::Date | Form::Other => true,
             })
         };
-        Self { width: padded.filter(fits), has_only_dates: forms.all(|form| form == Form::Date) }
+        let lengths = forms.clone().filter_map(|form| match form {
+            Form::Padded(len) | Form::Digits(len) | Form::Number(len) => Some(len),
+            Form::Date | Form::Other => None,
+        });
+        let digits = Digits { width: padded.filter(fits), fewest: lengths.min() };
+        Self { digits, has_only_dates: forms.all(|form| form == Form::Date) }
     }
 
     fn flaw(&self, form: Form) -> Option<KeyFlaw> {
         match form {
             Form::Date if !self.has_only_dates => Some(KeyFlaw::Dated),
-            Form::Number(len) if self.width.is_some_and(|width| len < width) => {
+            Form::Number(len) if self.digits.width.is_some_and(|width| len < width) => {
                 Some(KeyFlaw::Unpadded)
             }
             _ => None,

@@ -55,7 +55,8 @@ impl Likeness {
                 Fit::Alike
             }
             _ if self.has_names || has_digit(text) || text.contains(DIVIDER) => Fit::Maybe,
-            _ => Fit::No,
+            _ if self.has_parts => Fit::No,
+            _ => Fit::Word,
         }
     }
 }

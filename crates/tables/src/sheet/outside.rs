@@ -2,6 +2,7 @@
 
 use crate::{
     Error,
+    days::Moment,
     decimal::is_number,
     job::{columns, map_columns},
     register,
@@ -9,7 +10,7 @@ use crate::{
     rows::{Rows, check_split},
     sheet::{SEPARATORS, Sheet, Text, find},
 };
-use std::ptr;
+use std::{borrow::Cow, ptr};
 use tidewater_program::Declarations;
 
 /// Refuses a row of data above the header, where sorting or joining files puts it. Anything else
@@ -38,6 +39,13 @@ pub(crate) fn check_above(sheet: &Sheet, is_data: impl Fn(&Rows) -> bool) -> Res
         }
     }
     Ok(titles)
+}
+
+/// The amount of a line above the header, if it has a row's fields and that number is no date.
+pub(crate) fn amount_above<'a>(rows: &'a Rows) -> Option<Cow<'a, str>> {
+    let amount = rows.number_at(rows.sheet.places.last()?[0]);
+    let is_amount = is_number(&amount) && Moment::of(&amount, None).is_none();
+    (rows.fills_the_header() && is_amount).then_some(amount)
 }
 
 /// Whether a blank line lies between the header and this row above it.

@@ -357,10 +357,73 @@ fn a_book_that_was_filed_keeps_the_keys_that_are_doubted_now() {
     assert_eq!(filed(listed(&["Acme|1", "Zenith/2", "M?ller|3", "Orbit|+4711.0"])), 4);
 }
 
-/// Known issue 233.
 #[test]
-#[should_panic(expected = "was left out")]
 fn a_name_outside_a_table_of_codes_is_not_left_out() {
-    let book = workbook(&["party,amount\nINV-1001,70.25\n", "Zenith,12.50"]);
-    assert!(figures(book, "").is_err(), "the row was left out");
+    let [cents, whole] = ["INV-1001,70.25\nINV-1002,-3.10\n", "INV-1001,70\n"]
+        .map(|it| format!("party,amount\n{it}"));
+    for (table, further) in [
+        (&cents, "Zenith,12.50"),
+        (&cents, "12.50,Zenith"),
+        (&cents, "party,Exposure\nZenith,12"),
+        (&whole, "Zenith,12"),
+    ] {
+        fails(figures(workbook(&[table, further]), ""), "would be left out");
+    }
+    fails(figures(format!("Zenith,12\n\n{whole}"), ""), "header is on line 3");
+    for last in ["Zenith,$12.50", "Zenith;12.50"] {
+        fails(figures(format!("{cents}{last}\nTotal,79.65\n"), "footer skip"), "line 4");
+    }
+    let summary = "Entity,4711\nRows,2\nNet,67.15\nGross,73.35\nRate,1.0845";
+    assert_eq!(figures(workbook(&[&cents, summary]), ""), figures(cents, ""));
+}
+
+/// The layout of a sample, and whether a book is read under that.
+fn laid_out(sample: Vec<u8>, options: &str) -> (String, impl Fn(Vec<u8>) -> Result<(), String>) {
+    let (plan, usual) = (keyed(""), Layout::parse("l", "gross = 10..999").unwrap());
+    let draft =
+        draft_layout(&plan, &[], vec![file("sample", sample, options)], usual, None).unwrap();
+    let layout = Layout::parse("l", &draft.text).unwrap();
+    assert_eq!(draft.sample.err(), None);
+    (draft.text, move |book| {
+        let occasion = Occasion { layout: Some(&layout), ..Occasion::default() };
+        let book = read_book_for(&plan, &[], vec![file("book", book, "")], occasion);
+        book.map(drop).map_err(|it| it.to_string())
+    })
+}
+
+#[test]
+fn only_the_sender_can_say_that_a_name_and_a_number_are_a_note() {
+    let saved: [fn(&str, &str) -> Vec<u8>; 2] = [
+        |table, notes| format!("{notes}\n\n{table}").into(),
+        |table, notes| workbook(&[table, notes]),
+    ];
+    for save in saved {
+        let names = "party,amount\nAcme,70.25\nOrbit,3.10\n";
+        fails(figures(save(names, "Entity,4711"), ""), "give --expect-rows");
+        assert_eq!(figures(save(names, "Entity,4711"), "expect-rows 2"), figures(names, ""));
+        fails(figures(save(names, "Zenith,4711"), "expect-rows 3"), "--expect-rows");
+        for table in [names, "party,amount\nINV-1001,70.25\nINV-1002,3.10\n"] {
+            let (_, read) = laid_out(save(table, "Entity,4711"), "expect-rows 2");
+            assert_eq!(read(save(table, "Entity,4712")), Ok(()));
+            fails(read(save(table, "Entity,4711\nZenith,12")), "looks like a row");
+        }
+    }
+}
+
+#[test]
+fn a_layout_refuses_keys_that_have_all_lost_their_zeros() {
+    for (seller, line) in [("", "key-digits = 6\n"), ("Acme|", "key-digits = 0|6\n")] {
+        let book = |keys: [&str; 2]| {
+            format!("party,amount\n{seller}{},70.25\n{seller}{},3.10\n", keys[0], keys[1]).into()
+        };
+        let (text, read) = laid_out(book(["004711", "120034"]), "");
+        assert!(text.contains(line), "{text}");
+        assert_eq!(
+            [["000012", "120034"], ["304711", "1200345"]].map(book).map(&read),
+            [Ok(()), Ok(())]
+        );
+        fails(read(book(["4711", "120034"])), "lost their zeros");
+        let (text, read) = laid_out(book(["4711", "120034"]), "");
+        assert!(!text.contains("key-digits") && read(book(["7", "120034"])).is_ok(), "{text}");
+    }
 }
