@@ -1,5 +1,7 @@
 # Which outputs need a bank's consent, and where an order keeps it
 
+Since release 8, the three counts or flags below are [spared only in the two examples](bugs/consent-flags-probe-a-named-bank.md).
+
 ## The problem
 
 Version 0.6.0 stopped an approval if an output had a row from each bank, or if exactly one bank was pooled into it. Models that tested it on real processes got single banks' figures past that in ten ways, with three causes.

@@ -878,6 +878,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [confirmed-change-lacked-its-detail](confirmed-change-lacked-its-detail.md) | With two persons, the audit log omitted what was decided |
 | [consent-bank-names-a-peer](consent-bank-names-a-peer.md) | A bank named whose figure an output shows |
 | [consent-cap-has-no-warning](consent-cap-has-no-warning.md) | A cap against the total, or a bank's own bins, had no warning |
+| [consent-flags-probe-a-named-bank](consent-flags-probe-a-named-bank.md) | A bank could probe another through a flag that needed no consent |
 | [consent-guards-and-filers](consent-guards-and-filers.md) | Weak guards, and filers, had no warning |
 | [consent-keep-hides-a-named-peer](consent-keep-hides-a-named-peer.md) | A keep and a query showed one named bank's figure |
 | [consent-mended-order-takes-the-book](consent-mended-order-takes-the-book.md) | Mending an order without consent let its open night take the book |

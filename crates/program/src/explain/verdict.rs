@@ -4,9 +4,10 @@
 //! a warning, and can tell that a condition guards an output or that an output is too small to hold an amount.
 
 use crate::keys::LIST_DIGEST;
+use crate::library::EXAMPLES;
 use crate::lineage::{Lineage, trace};
 use crate::origin::{Grain, Origin, Shown};
-use crate::syntax::parse;
+use crate::syntax::{have_one_outline, parse};
 use crate::{Declarations, Job, OutputDeclaration};
 
 /// The most counts and flags that may stand side by side, since more could spell an amount out.
@@ -18,6 +19,8 @@ const PEERS: &str = "hands each bank data of single other banks, which is not ag
 const STEERED: &str = "is not aggregated: a bank chooses by its own input whose data it shows.";
 pub(super) const THROUGH_PEERS: &str = "it is not aggregated: it tells banks apart by an input over \
                                         `peer`, so a query of it can show a single bank's data.";
+const PROBED: &str = "a bank that invents a debt or a payment can tell from this, once a night, how \
+                      the bank that it names would fare.";
 const ROWS: &str = "is not aggregated: it shows everyone data of each single bank.";
 const ONE_BANK: &str = "is not aggregated: it gives away data of that one bank.";
 const BY_NAME: &str = "is not aggregated: the program, its tables or a kept night tell the banks \
@@ -69,6 +72,8 @@ pub(super) struct Judged {
     pub compiled: Option<Shown>,
     /// Whether it is one count or flag, which has no room for an amount, but which a single bank may decide.
     pub is_tally: bool,
+    /// Whether it is an output of a [cascade](is_cascade) that the banks' inputs over `peer` sway.
+    can_be_probed: bool,
 }
 
 /// A job's outputs and then its readers', given their origins in its plan.
@@ -84,19 +89,12 @@ pub(super) fn judge(job: &Job, compiled: impl IntoIterator<Item = Shown>) -> Vec
         let is_alike = is_single_and_alike(&output, value) && !value.steered;
         let is_small = compiled.is_some_and(|shown| shown.value.grain != Grain::Amount);
         let is_tally = value.picks && is_alike && is_small;
-        Judged { output, value, condition, is_traced, compiled, is_tally }
+        Judged { output, value, condition, is_traced, compiled, is_tally, can_be_probed: false }
     };
     let mut all =
         Vec::from_iter(declared.outputs.into_iter().chain(declared.reader_outputs).map(judged));
-    // The banks' inputs over `peer` may sway a few counts or flags, as they do in any network of debts.
-    let mut swayed = Vec::new();
-    for Judged { output, value, condition, .. } in &mut all {
-        let is_spared =
-            |it: &&mut Lineage| it.swayed && it.is_small && is_single_and_alike(output, **it);
-        swayed.extend(condition.iter_mut().chain([value]).filter(is_spared));
-    }
-    if swayed.len() <= MOST_TALLIES {
-        swayed.into_iter().for_each(|it| it.swayed = false);
+    if all.iter().any(|it| it.value.swayed) && is_cascade(&job.source) {
+        all.iter_mut().for_each(|it| it.can_be_probed = std::mem::take(&mut it.value.swayed));
     }
     let tallies = Vec::from_iter(all.iter_mut().filter(|it| it.is_tally));
     let counts = tallies.iter().filter(|it| it.origins()[0].grain == Grain::Count).count();
@@ -104,6 +102,15 @@ pub(super) fn judge(job: &Job, compiled: impl IntoIterator<Item = Shown>) -> Vec
         tallies.into_iter().for_each(|it| it.is_tally = false);
     }
     all
+}
+
+/// Whether a program is one of the two examples that follow debts from bank to bank, with any numbers.
+///
+/// A bank that invents a debt tests its creditor in those, as it must in any such model. They show only a few counts and
+/// flags, and need no consent. No rule on a program's form tells them from one that is made for such tests.
+fn is_cascade(source: &str) -> bool {
+    let mut cascades = EXAMPLES.iter().filter(|(name, _)| ["gridlock", "contagion"].contains(name));
+    cascades.any(|(_, shipped)| have_one_outline(shipped, source))
 }
 
 /// Whether each who learns an output gets one entry of this value, which treats all banks and positions alike.
@@ -165,6 +172,7 @@ impl Judged {
         [("it", of_value), ("its condition", of_condition)]
             .into_iter()
             .filter_map(|(what, it)| Some(format!("{what} {}", it?.replace("everyone", whom))))
+            .chain(self.can_be_probed.then(|| PROBED.into()))
             .chain(super::keys::warnings(
                 self.with_condition(),
                 Origin { matched_signed: signed, ..value },

@@ -37,8 +37,6 @@ pub(crate) struct Lineage {
     pub swayed: bool,
     /// Whether it depends on an input over `peer` at all.
     has_peer_input: bool,
-    /// Whether it is a flag, or a count of flags.
-    pub is_small: bool,
     /// The axes along which each combined figure was only repeated, and then bent, as into the bins of a histogram.
     bins: u64,
     /// The axes along which it was compared in that way, and whether such flags were then added up.
@@ -212,7 +210,6 @@ impl Lineage {
             steered: self.steered || other.steered,
             swayed: self.swayed || other.swayed,
             has_peer_input: self.has_peer_input || other.has_peer_input,
-            is_small: self.is_small && other.is_small,
             bins: self.bins | other.bins,
             steps: self.steps | other.steps,
             counts_steps: self.counts_steps || other.counts_steps,

@@ -252,10 +252,9 @@ impl<'a> Tracer<'a> {
             ExpressionKind::Binary(operator, pair) => {
                 let (a, b) = (this.expression(&pair[0])?, this.expression(&pair[1])?);
                 Some(match operator {
-                    Operator::Add | Operator::Subtract => Lineage { is_small: false, ..a.plus(b) },
-                    Operator::Multiply => a.times(b),
-                    Operator::And => Lineage { is_small: true, ..a.times(b) },
-                    _ => Lineage { is_small: true, ..a.plus(b).compared() },
+                    Operator::Add | Operator::Subtract => a.plus(b),
+                    Operator::Multiply | Operator::And => a.times(b),
+                    _ => a.plus(b).compared(),
                 })
             }
             ExpressionKind::Subscript(pair) => {
@@ -273,10 +272,7 @@ impl<'a> Tracer<'a> {
                 Some(&Binding::Function(function, horizon)) => {
                     this.apply(function, horizon, arguments)
                 }
-                _ => this.call(name, arguments).map(|value| {
-                    let is_small = value.is_small && ["sum", "swap"].contains(&&**name);
-                    Lineage { is_small, ..value }
-                }),
+                _ => this.call(name, arguments),
             },
         })
     }

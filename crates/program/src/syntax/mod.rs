@@ -5,7 +5,7 @@ mod lexer;
 mod parser;
 
 pub use parser::WINDOW_MIB;
-pub(crate) use parser::{labels, parse};
+pub(crate) use parser::{have_one_outline, labels, parse};
 
 use crate::circuit::Author;
 use crate::error::Span;

@@ -36,6 +36,20 @@ pub(crate) fn parse(source: &str) -> Result<Vec<Statement>, Error> {
     Ok(statements)
 }
 
+/// Whether two programs differ at most in their numbers, their comments and the lines that compute nothing.
+pub(crate) fn have_one_outline(one: &str, other: &str) -> bool {
+    fn outline(source: &str) -> Option<Vec<Option<Token<'_>>>> {
+        use StatementKind::{AllowLookalikes, Currency, Window};
+        let mut settings = parse(source).ok()?;
+        settings.retain(|it| matches!(it.kind, AllowLookalikes | Currency(_) | Window(_)));
+        let mut tokens = tokens(source).ok()?;
+        tokens.retain(|own| settings.iter().all(|it| !it.span.contains(&own.span.start)));
+        let word = |own: &PlacedToken<'_>| !matches!(own.token, Token::Number(_));
+        Some(tokens.iter().map(|own| word(own).then_some(own.token)).collect())
+    }
+    outline(one).is_some_and(|own| outline(other) == Some(own))
+}
+
 /// Every label that a program has in quotes.
 pub(crate) fn labels(source: &str) -> Vec<String> {
     let mut parser = Parser { tokens: tokens(source).unwrap_or_default(), at: 0, depth: 0 };

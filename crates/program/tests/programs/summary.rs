@@ -103,10 +103,9 @@ fn totals_and_a_banks_own_data_are_not_flagged() {
 fn one_count_or_flag_that_treats_all_banks_alike_is_not_flagged() {
     let hurt = "let hurt = sum(swap(choice * (x > 500)), peer) > x";
     for output in [
-        "output o: integer = sum(hurt, bank)",
-        "let count = sum(hurt)  output o: integer = count",
+        "output o: integer = sum(x == max(x, bank), bank)",
+        "let count = sum(2 * x > max(x, bank))  output o: integer = count",
         "output o: integer = max(x, bank) > 500",
-        "private output o[bank]: integer = sum(swap(choice * hurt), peer) > x",
     ] {
         let summary = summary(&format!("{hurt}  {output}"));
         assert!(summary.contains("one count or flag") && !summary.contains("WARNING"), "{summary}");
@@ -122,6 +121,9 @@ fn one_count_or_flag_that_treats_all_banks_alike_is_not_flagged() {
         );
     }
     for output in [
+        "output o: integer = sum(hurt, bank)",
+        "let count = sum(hurt)  output o: integer = count",
+        "private output o[bank]: integer = sum(swap(choice * hurt), peer) > x",
         "output o: integer = sum(hurt * x, bank)",
         "output o: integer = sum(hurt and index(bank) < 2, bank)",
         "output o: integer = sum(hurt and w > 0, bank)",
@@ -213,9 +215,31 @@ fn a_program_that_is_too_long_to_follow_needs_consent() {
 }
 
 #[test]
-fn gridlock_and_contagion_have_no_warning() {
+fn a_flag_or_a_count_by_which_a_bank_can_probe_another_needs_consent() {
+    let named = "let named = sum(swap(choice), peer)";
+    for output in [
+        "output o: integer = sum(named * x) > 500",
+        "output o: integer = sum(named > 0 and x > 500)",
+        "private output o[bank]: integer = sum(named * x) > x",
+        "output o: integer = sum(x) when sum(named * x) > 500",
+    ] {
+        assert_eq!(plan_of(&format!("{named}  {output}")).unaggregated(), ["o"], "{output}");
+    }
+}
+
+#[test]
+fn gridlock_and_contagion_need_no_consent_only_as_they_ship_with_any_numbers() {
     for (_, source) in EXAMPLES.iter().filter(|it| ["gridlock", "contagion"].contains(&it.0)) {
-        assert_eq!(plan(job(source), 7).warnings(), [""; 0]);
+        let warnings = plan(job(source), 7).warnings();
+        assert!(warnings.len() > 1 && warnings.iter().all(|it| it.contains("invents a debt")));
+        let tuned = format!("currency EUR # Ours\n{}window 400", source.replace("20", "35"));
+        assert_eq!(plan(job(&tuned), 7).unaggregated(), [""; 0]);
+        for own in [
+            source.replace(" + ", " * ").replace(" <= ", " == "),
+            format!("{source}output o: integer = 1"),
+        ] {
+            assert!(!unaggregated(&job(&own)).is_empty(), "{own}");
+        }
     }
 }
 
