@@ -35,9 +35,10 @@ One book can show more than one key can. If it has both `12-345` and `123-45`, t
 | A night that is open at the switch | With a receipt it is sealed or cancelled first. Without one it opens anew under another roster, whose fingerprint is in every number, so each book is read again |
 | A series | Its order has only the job, so it goes on, and its next night has the new cleaning |
 | Kept nights and filers | The compiler refuses both beside a secret axis. Other programs' fingerprints are unchanged |
-| `result --book`, a repeated `submit` and `verify --book` | The result has a digest of the bank's list, and a proof has a commitment. The book is read as release 7 did only if it then fits that |
-| `reader label` | A reader has no such digest, so each name is tried both ways. A part of free text is now hashed with `2:` before it, which release 7 could not give, so no number fits a name under the wrong cleaning |
+| `result --book`, a repeated `submit` and `reader label` | The certified outcome has one more output, which names the cleaning. A result without it is read with the old one |
+| `verify --book` | A proof has no outcome, so the book is tried both ways, and the commitment decides. At worst it passes a file whose keys release 7 took for those that were filed |
 
 We first meant to put the cleaning's name in the job. Then every series in force would have kept the old faults, and a bank that set its order again would have got other terms than its peers. The roster's release would do for a node, but a reader's evidence does not have it.
 
-A key that is only an LEI or an IBAN keeps its number, so a supervisor's own script for those goes on working. One for free text must add the mark.
+**A wrong guess.** The first version hashed free text with a mark before it, so that `reader label` could try both cleanings and never mistake one for the other. A test of a real switch then gave a reader only blanks. Release 8 serves clients of release 7, so a reader's folder stays with the old binary, which knew no mark.
+Now the result names its cleaning, and the cleaned form is again composed and in capitals. So ordinary keys keep their numbers, for an old client and for a reader's own script. A package's newest binary runs `reader label` for any folder. A reader that installs no new package gets a blank for a key whose cleaning has changed.

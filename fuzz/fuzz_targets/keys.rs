@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use tidewater_base::Digest;
 use tidewater_fuzz::{PARTIES, books::let_readers_catch};
 use tidewater_program::{Job, Plan, compile};
-use tidewater_tables::{Occasion, Salt, Source, label_by_register, read_book_for};
+use tidewater_tables::{Cleaning, Occasion, Salt, Source, label_by_register, read_book_for};
 
 const SESSION: &str = "night";
 const ROWS: usize = 4;
@@ -35,6 +35,7 @@ fuzz_target!(init: let_readers_catch(), |rows: &[u8]| {
             assert!(read(true).is_ok_and(|again| again == figures), "it could label no result");
         }
         let axis = plan.declarations().secret_axis().unwrap();
-        _ = label_by_register(&mut [], axis, &Salt::new(Digest::default(), SESSION), &file("party\n"));
+        let salt = Salt::new(Digest::default(), SESSION);
+        _ = label_by_register(&mut [], axis, (&salt, Cleaning::Present), &file("party\n"));
     }
 });

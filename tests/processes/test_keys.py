@@ -201,7 +201,7 @@ def test_no_keys_number_stays_on_a_stack_after_the_night(consortium: Consortium)
 
     def spellings(key: str) -> list[bytes]:
         """As a word, and as the codec writes it."""
-        framed = b"".join(len(it).to_bytes(4) + it.encode() for it in ("k-1", f"2:{key}"))
+        framed = b"".join(len(it).to_bytes(4) + it.encode() for it in ("k-1", key))
         number = 1 + int.from_bytes(hashlib.sha256(start + framed).digest()[:16]) % (2**60 - 2)
         return [
             number.to_bytes(8, "little"),

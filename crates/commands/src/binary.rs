@@ -30,8 +30,10 @@ pub fn choose() -> Result<()> {
     // A package may replace the file later.
     drop(release::running());
     let arguments = Vec::from_iter(env::args_os().skip(1));
+    // A reader's folder may stay with an earlier release, which would not know how a later one has cleaned its keys.
     let is_for_any_folder = |[first, second]: &[OsString; 2]| {
-        first == "upgrade" && (second == "probe" || second == "test-run")
+        (first == "upgrade" && (second == "probe" || second == "test-run"))
+            || (first == "reader" && second == "label")
     };
     let named = folder_in(&arguments).or_else(|| env::var_os("TIDEWATER_FOLDER").map(Into::into));
     let (folder, own) = (named.unwrap_or_else(|| ".".into()), release_number());

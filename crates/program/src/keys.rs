@@ -4,7 +4,7 @@
 //! axis, and then with a digest of those. The numbers start with zeros, for the blank rows, and then rise strictly.
 //! The bank proves that order, so that it cannot count twice.
 
-use crate::{Declarations, Outcome, Plan};
+use crate::{Declarations, Outcome, Output, Plan};
 use tidewater_algebra::ring::Modulus;
 use tidewater_base::{Digest, Party};
 
@@ -14,7 +14,7 @@ pub const MOST_NUMBER: i128 = (1 << 60) - 2;
 /// Names the way in which a bank cleans its keys before it hashes them. It is a digest of what becomes of each
 /// character, and a test of the crate that reads books holds it to that. A night's terms cover it, so banks that would
 /// clean otherwise share no night.
-pub const CLEANING: &str = "6aa7dcddacbc06acc9f5af46295dcbd64a538e9a24054178fa05c592736d8b82";
+pub const CLEANING: &str = "f0e7314b43873a2b304fea89c0a65b4410e230a1afc9a7f29c2870d9873a5799";
 
 /// The private output that hands each bank the digest of its list back. No program can name it.
 pub const LIST_DIGEST: &str = "digest of keys";
@@ -69,7 +69,19 @@ pub fn digest(numbers: &[i128]) -> i128 {
 
 /// The digest of the list that a bank filed, if this outcome has that bank's private rows in the clear.
 pub fn filed_digest(outcome: &Outcome, bank: Party) -> Option<i128> {
-    *outcome.outputs.iter().find(|output| output.name == LIST_DIGEST)?.values.get(bank)?
+    *outcome.outputs.iter().find(|it| it.name == LIST_DIGEST && it.private)?.values.get(bank)?
+}
+
+/// The output by which a result says that its keys had the present [cleaning](CLEANING), the second. It has the name of
+/// the digests, which readers of release 7 know to be no table's.
+pub(crate) fn cleaning_output() -> Output {
+    let (name, values) = (LIST_DIGEST.into(), vec![Some(2)]);
+    Output { name, axes: Vec::new(), scale: 0, private: false, values }
+}
+
+/// Whether a result says so.
+pub fn has_present_cleaning(outcome: &Outcome) -> bool {
+    outcome.outputs.contains(&cleaning_output())
 }
 
 impl Plan {

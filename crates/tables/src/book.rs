@@ -44,6 +44,8 @@ pub struct Occasion<'a> {
     pub session: Option<&'a str>,
     /// The fingerprint of its roster. The numbers of secret keys depend on both.
     pub roster: Digest,
+    /// How its secret keys are cleaned.
+    pub cleaning: Cleaning,
     /// The layout of a book whose files name none.
     pub layout: Option<&'a Layout>,
     /// Whether the book was filed earlier, and is only to be compared with its receipt.
@@ -62,36 +64,8 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
 pub fn read_book_for(
     plan: &Plan,
     banks: &[String],
-    files: Vec<Source>,
-    occasion: Occasion,
-) -> Result<Book, Error> {
-    read_cleaned(plan, banks, files, occasion, Cleaning::Present)
-}
-
-/// As [`read_book_for`], for a night that an earlier release may have run.
-///
-/// Nothing that such a night has signed says how its secret keys were cleaned. So the book is read as that release
-/// did if, and only if, `is_signed` then finds it to be the one that the night's digest or commitment names.
-pub fn read_signed_book(
-    plan: &Plan,
-    banks: &[String],
-    files: Vec<Source>,
-    occasion: Occasion,
-    is_signed: impl Fn(&Book) -> bool,
-) -> Result<Book, Error> {
-    let again = plan.declarations().secret_axis().map(|_| files.clone());
-    let book = read_book_for(plan, banks, files, occasion);
-    let again = again.filter(|_| !book.as_ref().is_ok_and(&is_signed));
-    let read = |files| read_cleaned(plan, banks, files, occasion, Cleaning::Released).ok();
-    again.and_then(read).filter(is_signed).map_or(book, Ok)
-}
-
-fn read_cleaned(
-    plan: &Plan,
-    banks: &[String],
     mut files: Vec<Source>,
     occasion: Occasion,
-    cleaning: Cleaning,
 ) -> Result<Book, Error> {
     if let Some(file) = files.first().filter(|_| plan.declarations().is_query()) {
         return Err(file.error("this session only reads kept nights, and takes no book"));
@@ -126,7 +100,7 @@ fn read_cleaned(
     let has_net = files.iter().any(|file| file.reading.expect_net.is_some());
     let demands = Demands { currency, has_net, was_filed: occasion.was_filed };
     let salt = Salt::new(occasion.roster, occasion.session.unwrap_or_default());
-    read(plan, banks, &files, &layouts, demands, (&salt, cleaning))
+    read(plan, banks, &files, &layouts, demands, (&salt, occasion.cleaning))
 }
 
 /// Decodes a book's files, and takes any control totals off their ends.

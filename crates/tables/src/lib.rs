@@ -52,7 +52,7 @@ mod workbook;
 mod xlsx;
 
 pub use self::parquet::parquet_as_csv;
-pub use book::{Book, Occasion, read_book, read_book_for, read_signed_book};
+pub use book::{Book, Occasion, read_book, read_book_for};
 pub use clearing::{CENTS, by_group, is_clearing};
 pub use currency::{NO_CURRENCY, Question};
 pub use days::DateOrder;
@@ -78,7 +78,7 @@ pub use result::{
 pub use rounding::Rounding;
 pub use rows::MAX_ROW_BYTES;
 pub use save::{DraftFile, Readers, make_folder, save};
-pub use secret::{KeyList, Salt, label_by_books, label_by_register};
+pub use secret::{Cleaning, KeyList, Salt, label_by_books, label_by_register};
 pub use source::{Error, MAX_ERRORS, MAX_FILE_BYTES, Source};
 pub use terms::{Difference, differences, job_files};
 pub use tidewater_program::limits::MAX_LABEL_BYTES;

@@ -11,10 +11,10 @@ mod notes;
 mod number;
 mod released;
 
+pub use cleaning::Cleaning;
 pub use naming::{label_by_books, label_by_register};
 pub use number::Salt;
 pub(crate) use {
-    cleaning::Cleaning,
     doubts::Digits,
     likeness::Wording,
     notes::Notes,
@@ -48,11 +48,6 @@ pub struct KeyList {
 }
 
 impl KeyList {
-    /// The digest by which a result names the list that counted.
-    pub fn digest(&self) -> i128 {
-        keys::digest(&self.numbers)
-    }
-
     /// What the bank files for them.
     pub(crate) fn figures(&self) -> impl Iterator<Item = i128> {
         keys::figures(&self.numbers)

@@ -8,7 +8,7 @@ use tidewater_tables::*;
 
 /// Two keys that have one number where no roster and no session are named. Finding them took 2^30
 /// hashes.
-const TWINS: [&str; 2] = ["B230EFB4BFDAB4D", "BC7EA44FBE170F7"];
+const TWINS: [&str; 2] = ["29FCB7C1CB09DB3", "71C64EE5BAC7917"];
 
 fn compiled(source: &str, tables: &[Source]) -> Plan {
     compile(read_job(source, &bank_names(4), tables).unwrap().into(), 4).unwrap()
@@ -119,26 +119,23 @@ fn keys_that_differ_only_in_where_their_punctuation_stands_are_not_added_up() {
     assert_eq!(labelled(&plan, &[book]), "bank,party,total\nbank-000,12345,325\n");
 }
 
-/// Version 0.6.1 filed these figures, by its manual's recipe.
 #[test]
-fn a_book_is_read_as_release_7_did_only_if_its_night_has_signed_that() {
-    let (plan, earlier) = (plan("1"), [1, 456925607856377886]);
-    let occasion = Occasion {
-        roster: Digest([1; 32]),
-        session: Some("monday"),
-        was_filed: true,
-        ..Occasion::default()
-    };
-    let read = |key: &str| {
+fn a_result_says_how_its_keys_were_cleaned_and_most_keep_their_numbers() {
+    let plan = plan("1");
+    let mut outcome = plan.evaluate(&[]);
+    assert!(Cleaning::of(&outcome) == Cleaning::Present);
+    outcome.outputs.retain(|output| output.private);
+    let occasion = Occasion { cleaning: Cleaning::of(&outcome), ..Occasion::default() };
+    let earlier = |key: &str| {
         let files = vec![file(&format!("party,amount\n{key},1\n"), &[])];
-        let is_signed = |book: &Book| book.figures[..2] == earlier;
-        let today = read_book_for(&plan, &[], files.clone(), occasion).unwrap().figures;
-        (read_signed_book(&plan, &[], files, occasion, is_signed).unwrap().figures, today)
+        read_book_for(&plan, &[], files, occasion).unwrap().figures[1]
     };
-    let (signed, today) = read("Acme|7");
-    assert!(signed[..2] == earlier && today[..2] != earlier);
-    let (signed, today) = read("Acme|8");
-    assert_eq!(signed, today);
+    for key in
+        ["Acme|INV-7", "Müller Weiß", "Łódź Ørsted", "Сбербанк Київ", "ΛΑΔΙ", "삼성 ガス 中国"]
+    {
+        assert_eq!(earlier(key), number(key), "{key}");
+    }
+    assert_eq!([earlier("2030-1-15"), earlier("ข้าว")], [number("2030115"), number("ขาว")]);
 }
 
 /// The value is from Python's hashlib, by the manual's recipe.
@@ -154,7 +151,7 @@ fn a_number_is_pinned_and_lasts_one_night() {
             .unwrap()
             .figures[1]
     };
-    assert_eq!(of(1, "monday"), 631156424747334789);
+    assert_eq!(of(1, "monday"), 456925607856377886);
     assert!(of(2, "monday") != of(1, "monday") && of(1, "tuesday") != of(1, "monday"));
 }
 

@@ -262,6 +262,7 @@ fn read(
         roster: night.form().roster().id(),
         layout,
         was_filed,
+        ..Occasion::default()
     };
     Ok(read_book_for(night.plan(), &names(night.form().roster()), files, occasion)?)
 }

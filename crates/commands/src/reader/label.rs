@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use tidewater_api::Evidence;
 use tidewater_filer::ReaderProof;
 use tidewater_program::declarations;
-use tidewater_tables::{Salt, Table, label_by_register, tabulate, to_json};
+use tidewater_tables::{Cleaning, Salt, Table, label_by_register, tabulate, to_json};
 
 /// The arguments of `reader label`.
 #[derive(Args)]
@@ -46,7 +46,8 @@ impl Label {
         let axis =
             axis.ok_or_else(|| invalid("this reader has no such table of secret keys".into()))?;
         let salt = Salt::new(roster.id(), &evidence.proposal.name);
-        label_by_register(&mut tables, axis, &salt, &self.format.open(&self.register)?)?;
+        let numbering = (&salt, Cleaning::of(&evidence.outcome));
+        label_by_register(&mut tables, axis, numbering, &self.format.open(&self.register)?)?;
         tables.retain(is_chosen);
         match &tables[..] {
             all if context.json => write_out(&[&to_json(all)[..], b"\n"].concat()),

@@ -19,7 +19,7 @@ use tidewater_base::{Digest, Roster};
 use tidewater_filer::ReaderProof;
 use tidewater_program::{Status, compile};
 use tidewater_protocol::{Attested, Certificate, Receipt, Statement, Verdict};
-use tidewater_tables::{Book, Occasion, Source, read_signed_book, tabulate, tabulate_for};
+use tidewater_tables::{Cleaning, Occasion, Source, read_book_for, tabulate, tabulate_for};
 
 /// Enough of a file to tell which kind it is.
 #[derive(Deserialize)]
@@ -128,14 +128,17 @@ impl FileJudge<'_> {
             signers.ok_or_else(|| self.unsound("it has no receipt and no certificate"))?;
         let banks = names(signers);
         let plan = compile(proof.proposal.job.clone(), banks.len())?;
-        let occasion = Occasion {
-            session: Some(&proof.proposal.name),
-            roster: signers.id(),
-            layout: None,
-            was_filed: true,
+        let is_for_book = |cleaning| {
+            let (session, roster) = (Some(&*proof.proposal.name), signers.id());
+            let occasion = Occasion { session, roster, cleaning, layout: None, was_filed: true };
+            read_book_for(&plan, &banks, book.to_vec(), occasion)
+                .map(|it| proof.is_for(&it.figures))
         };
-        let is_signed = |book: &Book| proof.is_for(&book.figures);
-        if !is_signed(&read_signed_book(&plan, &banks, book.to_vec(), occasion, is_signed)?) {
+        // A proof has no outcome, which would say how its night cleaned secret keys.
+        let has_keys = plan.declarations().secret_axis().is_some();
+        if !((has_keys && is_for_book(Cleaning::Released) == Ok(true))
+            || is_for_book(Cleaning::Present)?)
+        {
             return Err(self.unsound("the receipt is for other figures than this book has"));
         }
         if counters.is_none() && !was_accepted {

@@ -1,36 +1,47 @@
 //! Takes the differences of spelling out of a key's text.
 //!
-//! Every bank of a night must get the same, so the terms name the [cleaning](tidewater_program::keys::CLEANING). It reads
-//! none of the standard library's tables of Unicode, which depend on the compiler that a bank has built with.
+//! Every bank of a night must get the same, so the terms name the [cleaning](tidewater_program::keys::CLEANING). The
+//! standard library's tables of Unicode come with a bank's compiler, so it reads those only for letters that are long settled.
 
 use super::released;
+use tidewater_program::{Outcome, keys::has_present_cleaning};
 use unicase::UniCase;
-use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::{
+    IsNormalized, UnicodeNormalization, char::decompose_compatible, is_nfc_quick,
+};
 use unicode_properties::{GeneralCategory as Category, UnicodeGeneralCategory};
 
-/// Starts each part of free text. No earlier cleaning gave it, so no two cleanings give such a key one number.
-const TEXT_MARK: &str = "2:";
 /// Stands on both sides of a single digit between other digits.
 const BREAK: char = '-';
 
-/// How a night's keys are cleaned.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Cleaning {
+/// How a night's secret keys are cleaned.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Cleaning {
+    /// As this release does.
+    #[default]
     Present,
-    /// Only for nights that have run.
+    /// As releases up to 7 did, which is only for nights that they have run.
     Released,
 }
 
 impl Cleaning {
+    /// That of a result's night.
+    pub fn of(outcome: &Outcome) -> Self {
+        if has_present_cleaning(outcome) { Self::Present } else { Self::Released }
+    }
+
     /// Adds a part of free text to a key, and gives what is left of it.
     pub(super) fn push_text<'a>(self, part: &str, key: &'a mut String) -> &'a str {
-        key.push_str(if self == Self::Present { TEXT_MARK } else { "" });
         let start = key.len();
         match self {
-            Self::Present if part.is_ascii() => {
-                keep(part.chars().map(|it| it.to_ascii_uppercase()), key);
+            Self::Present if part.is_ascii() => keep(part, key),
+            Self::Present => {
+                keep(&folded(part), key);
+                if is_nfc_quick(key[start..].chars()) != IsNormalized::Yes {
+                    let apart = key.split_off(start);
+                    key.extend(apart.nfc());
+                }
             }
-            Self::Present => keep(folded(part).chars().map(|it| it.to_ascii_uppercase()), key),
             Self::Released => released::push_cleaned(part, key),
         }
         &key[start..]
@@ -39,7 +50,10 @@ impl Cleaning {
     /// The same for an LEI or an IBAN, whose length is fixed, so that no break in it says anything.
     pub(super) fn push_code<'a>(self, part: &str, key: &'a mut String) -> &'a str {
         let start = key.len();
-        key.extend(self.push_text(part, &mut String::new()).split(BREAK));
+        if self.push_text(part, key).contains(BREAK) {
+            let broken = key.split_off(start);
+            key.extend(broken.split(BREAK));
+        }
         &key[start..]
     }
 
@@ -49,10 +63,11 @@ impl Cleaning {
     }
 }
 
-/// The form that Unicode compares in a compatibility caseless match (its definition D146).
+/// A text with its letters decomposed and its case folded. Marks are put in order only once it is composed again.
 fn folded(text: &str) -> String {
-    let fold = |text: String| String::from_iter(UniCase::unicode(text).to_folded_case().nfkd());
-    fold(fold(text.nfd().collect()))
+    let mut apart = String::with_capacity(2 * text.len());
+    text.chars().for_each(|own| decompose_compatible(own, |part| apart.push(part)));
+    UniCase::unicode(apart).to_folded_case()
 }
 
 /// What a character is to a key.
@@ -69,10 +84,13 @@ impl Role {
     fn of(own: char) -> Self {
         match own {
             '0'..='9' => Self::Digit(own),
-            'A'..='Z' => Self::Letter(own),
+            'A'..='Z' | 'a'..='z' => Self::Letter(own.to_ascii_uppercase()),
             '\0'..='\x7f' => Self::Separator,
-            // The dotless i of Turkish has the capital I.
-            'ı' => Self::Letter('I'),
+            // In capitals, most names keep the numbers that release 7 gave them. The dotless i of Turkish becomes I.
+            'à'..='ö' | 'ø'..='ž' | 'α'..='ω' | 'а'..='џ' | 'ґ' => {
+                Self::Letter(own.to_uppercase().next().unwrap_or(own))
+            }
+            '\u{300}'..='\u{34e}' => Self::Mark,
             // Unicode counts these apostrophes and free-standing accents as letters.
             '\u{2b9}'..='\u{2ff}' => Self::Separator,
             // These only choose or stretch a letter's shape.
@@ -110,11 +128,11 @@ fn goes_with_case(letter: char, mark: char) -> bool {
 ///
 /// A single digit between other digits keeps its breaks too. It shows that the groups vary in length, so that
 /// `2030-1-15` is not `2030-11-5`. Other breaks may be mere print, as in `01-23-46`.
-fn keep(folded: impl Iterator<Item = char>, key: &mut String) {
+fn keep(folded: &str, key: &mut String) {
     let (mut letter, mut is_after_gap) = (None, false);
     // How many of the last digits in a row were each parted from the next, if the key ends in a digit.
     let mut breaks = None;
-    for own in folded {
+    for own in folded.chars() {
         match Role::of(own) {
             Role::Letter(own) => {
                 key.push(own);
@@ -161,11 +179,12 @@ mod tests {
         Cleaning::Present.push_text(text, &mut String::new()).into()
     }
 
-    /// A new version of a library may move this too. Then keep the former cleaning in `released.rs`, and raise `TEXT_MARK`.
+    /// A new version of a library may move this too. Then keep the former cleaning in `released.rs`, and have results
+    /// name the new one.
     #[test]
     fn the_terms_name_what_becomes_of_every_character() {
         let spell = |own| cleaned(&format!("{own}i{own}\u{301}1{own}2-34"));
-        let all = (TEXT_MARK, String::from_iter(('\0'..=char::MAX).map(spell)));
+        let all = String::from_iter(('\0'..=char::MAX).map(spell));
         assert_eq!(Digest::of("tidewater 1 cleaning", &all).to_string(), CLEANING);
     }
 
@@ -173,7 +192,9 @@ mod tests {
     fn every_character_matches_its_other_cases_and_forms() {
         for text in ('\0'..'\u{20000}').map(|own| format!("α{own}")) {
             let own = cleaned(&text);
-            for other in [text.to_uppercase(), text.to_lowercase(), text.nfkc().collect()] {
+            for other in
+                [text.to_uppercase(), text.to_lowercase(), text.nfkc().collect(), folded(&text)]
+            {
                 assert!(other == text || cleaned(&other) == own, "{text:?} misses {other:?}");
             }
         }

@@ -18,7 +18,7 @@ use std::{ptr, slice};
 use tidewater_base::Party;
 use tidewater_program::{
     Outcome,
-    keys::{SecretAxis, filed_digest},
+    keys::{SecretAxis, digest, filed_digest},
 };
 
 /// Labels these banks' rows with their books' keys, in each book's order, and drops all other rows by key.
@@ -31,7 +31,7 @@ pub fn label_by_books(
 ) -> Result<(), &'static str> {
     let mut labels = HashMap::default();
     for &(bank, list) in lists {
-        if filed_digest(outcome, bank).is_some_and(|filed| filed != list.digest()) {
+        if filed_digest(outcome, bank).is_some_and(|filed| filed != digest(&list.numbers)) {
             return Err(
                 "this book lists other keys than the one that counted in this session; give \
                         that one, with the options that it was filed with",
@@ -52,7 +52,7 @@ pub fn label_by_books(
 pub fn label_by_register(
     tables: &mut [Table],
     axis: SecretAxis,
-    salt: &Salt,
+    (salt, cleaning): (&Salt, Cleaning),
     register: &Source,
 ) -> Result<(), Error> {
     let mut names = HashMap::default();
@@ -64,10 +64,8 @@ pub fn label_by_register(
     texts.iter_mut().for_each(|text| text.secret = Some(axis.name.into()));
     let sheet = find(&texts, &[axis.name])?;
     check_roles(&sheet, &Vec::from_iter(0..sheet.fields.len()), None)?;
-    // A result does not say which cleaning its night had. A number of one is no other key's under the other.
-    let rules = [Cleaning::Present, Cleaning::Released]
-        .map(|cleaning| KeyRule { kind: axis.kind, cleaning });
-    let mut look_up = |rows: &Rows, rule| {
+    let rule = KeyRule { kind: axis.kind, cleaning };
+    sheet.rows().each(|rows| {
         let key = Cleaned::of_row(rows, 0, rule).and_then(|key| {
             match doubts::of_row(rows, 0, &key, rule) {
                 Some(flaw @ KeyFlaw::Formatted) => Err(flaw),
@@ -86,14 +84,13 @@ pub fn label_by_register(
             *name = rows.spelling(0);
         }
         Ok(())
-    };
-    sheet.rows().each(|rows| rules.into_iter().try_for_each(|rule| look_up(rows, rule)))?;
+    })?;
     // A blank says that the register lacks the key, so no line outside its table may have one.
     let is_wanted = |rows: &Rows| {
         let mut fields = (0..rows.width()).map(|at| rows.at(at)).chain([rows.field(0)]);
         fields.any(|field| {
-            let mut keys = rules.into_iter().flat_map(|rule| Cleaned::of_field(field, rule));
-            keys.any(|key| names.get(&salt.number(&key)).is_some_and(String::is_empty))
+            let key = Cleaned::of_field(field, rule);
+            key.is_ok_and(|key| names.get(&salt.number(&key)).is_some_and(String::is_empty))
         })
     };
     check_above(&sheet, is_wanted)?;

@@ -337,7 +337,12 @@ fn a_registers_names_reach_every_table_or_it_is_refused() {
         let mut tables = tabulate(plan.job(), &outcome, &banks).split_off(1);
         let (axis, salt) =
             (plan.declarations().secret_axis().unwrap(), Salt::new(Default::default(), ""));
-        let done = label_by_register(&mut tables, axis, &salt, &file("register", register, ""));
+        let done = label_by_register(
+            &mut tables,
+            axis,
+            (&salt, Cleaning::of(&outcome)),
+            &file("register", register, ""),
+        );
         done.map(|()| String::from_utf8(tables[0].to_csv()).unwrap()).map_err(|it| it.to_string())
     };
     let sizes = label(workbook(&["party\nAcme\nZenith", "Notes\nAcme"])).unwrap();

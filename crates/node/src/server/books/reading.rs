@@ -12,9 +12,9 @@ use axum::http::{HeaderMap, header::CONTENT_TYPE};
 use bytes::Bytes;
 use std::sync::Arc;
 use tidewater_base::Digest;
-use tidewater_program::{Plan, compile, keys::filed_digest};
+use tidewater_program::{Plan, compile};
 use tidewater_protocol::Refusal;
-use tidewater_tables::{self as tables, Layout, Occasion, Source, read_book_for, read_signed_book};
+use tidewater_tables::{self as tables, Cleaning, Layout, Occasion, Source, read_book_for};
 
 /// A book that has been read.
 pub(crate) struct Read {
@@ -29,7 +29,7 @@ pub(crate) struct Read {
 pub(crate) async fn read(
     hub: &Arc<Hub>,
     (name, purpose, key): (&str, Purpose, Option<[u8; 16]>),
-    ReadingTerms { plan, banks, proposal, roster, counted_keys }: ReadingTerms,
+    ReadingTerms { plan, banks, proposal, roster, cleaning }: ReadingTerms,
     options: Pairs,
     headers: &HeaderMap,
     body: Bytes,
@@ -67,13 +67,9 @@ pub(crate) async fn read(
             Given::Files(mut files) => {
                 files.iter_mut().for_each(|file| file.reading.unusual |= stated.unusual);
                 let read = |files, layout: Option<&Layout>| {
-                    let occasion = Occasion { session: Some(&session), roster, layout, was_filed };
-                    let Some(counted) = counted_keys else {
-                        return read_book_for(&plan, &banks, files, occasion);
-                    };
-                    read_signed_book(&plan, &banks, files, occasion, |book| {
-                        book.keys.as_ref().is_some_and(|keys| keys.digest() == counted)
-                    })
+                    let occasion =
+                        Occasion { session: Some(&session), roster, cleaning, layout, was_filed };
+                    read_book_for(&plan, &banks, files, occasion)
                 };
                 let again = if choice.has_rivals() { files.clone() } else { Vec::new() };
                 let book = read(files, layout.as_ref())
@@ -139,8 +135,7 @@ pub(crate) struct ReadingTerms {
     pub plan: Plan,
     /// The names of that roster's members.
     pub banks: Vec<String>,
-    /// The digest of this bank's secret keys, if the session's result has it.
-    pub counted_keys: Option<i128>,
+    pub cleaning: Cleaning,
 }
 
 pub(super) async fn reading_terms(hub: &Arc<Hub>, name: &str) -> Result<ReadingTerms, Problem> {
@@ -150,7 +145,13 @@ pub(super) async fn reading_terms(hub: &Arc<Hub>, name: &str) -> Result<ReadingT
         (Some((proposal, plan)), _) => {
             let service = view.service()?;
             let roster = service.identity.roster.id();
-            Ok(ReadingTerms { roster, proposal, plan, banks: service.banks(), counted_keys: None })
+            Ok(ReadingTerms {
+                roster,
+                proposal,
+                plan,
+                banks: service.banks(),
+                cleaning: Cleaning::Present,
+            })
         }
         // A client that lost its answer may repeat a submission after the session has finished.
         (None, Some(_)) => Ok(terms_of_result(hub, name).await?.1),
@@ -176,8 +177,8 @@ pub(crate) async fn terms_of_result(
         let plan = plan.map_err(|_| Refusal::Closed(summary.name.clone()))?;
         let proposal = loaded.record.certificate.statement.proposal;
         let (roster, banks) = (summary.roster, loaded.banks.clone());
-        let counted_keys = loaded.me.and_then(|me| filed_digest(&loaded.record.outcome, me));
-        Ok((summary, ReadingTerms { roster, proposal, plan, banks, counted_keys }))
+        let cleaning = Cleaning::of(&loaded.record.outcome);
+        Ok((summary, ReadingTerms { roster, proposal, plan, banks, cleaning }))
     })
     .await
 }
