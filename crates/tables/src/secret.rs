@@ -29,11 +29,11 @@ use crate::{
 };
 use cleaning::digit_breaks;
 use doubts::Forms;
-use foldhash::HashMap;
+use foldhash::{HashMap, fast::RandomState};
 use indexmap::{IndexMap, map::Entry};
 use likeness::Likeness;
 use number::{Cleaned, KeyRule};
-use std::cell::OnceCell;
+use std::{cell::OnceCell, ptr};
 use tidewater_program::{
     InputDeclaration,
     keys::{self, KeyKind, SecretAxis},
@@ -60,13 +60,24 @@ pub(crate) struct Listing {
     /// For each part of the keys.
     pub digits: Vec<Digits>,
     rule: KeyRule,
-    positions: HashMap<Cleaned, usize>,
+    /// The keys by their numbers, each with its position.
+    positions: IndexMap<i128, (Cleaned, usize), RandomState>,
+    salt: Salt,
+    /// The rows that have a position, in order. Cleaning and doubting a key is most of a row's cost, so that is done once.
+    placed: Vec<(RowId, usize)>,
     /// The keys that share their number with another, or are unlike the others. A customer can choose a pair with
     /// one number, so that must not cost the bank its book.
     flawed: HashMap<Cleaned, KeyFlaw>,
     likeness: OnceCell<Likeness>,
     /// Whether the book is only to be compared with one that was filed.
     was_filed: bool,
+}
+
+/// A row's table, by its address, and its offset there.
+type RowId = (usize, usize);
+
+fn id_of(rows: &Rows) -> RowId {
+    (ptr::from_ref(rows.sheet).addr(), rows.offset)
 }
 
 /// The column of an input's tables that has the secret axis.
@@ -96,7 +107,8 @@ impl Listing {
         was_filed: bool,
     ) -> Result<Self, Error> {
         let rule = KeyRule { kind: axis.kind, cleaning };
-        let mut found = IndexMap::<i128, (Cleaned, String)>::new();
+        let mut found = IndexMap::<i128, (Cleaned, usize), RandomState>::default();
+        let (mut spellings, mut placed) = (Vec::<String>::new(), Vec::new());
         let (mut flawed, mut excess) = (HashMap::default(), None);
         let (mut forms, mut groupings) = (Forms::default(), HashMap::default());
         for (input, sheets) in inputs.iter().zip(tables) {
@@ -106,16 +118,18 @@ impl Listing {
                 drop(sheet.rows().each_among(&|_| Fit::No, |rows| {
                     let Ok(key) = key_of(rows, column, rule, was_filed) else { return Ok(()) };
                     let is_full = found.len() == axis.rows;
-                    match found.entry(salt.number(&key)) {
+                    let entry = found.entry(salt.number(&key));
+                    placed.push((id_of(rows), entry.index()));
+                    match entry {
                         Entry::Occupied(first) if first.get().0 != key => {
                             flawed.extend(
                                 [first.get().0.clone(), key].map(|it| (it, KeyFlaw::Collides)),
                             );
                         }
                         Entry::Occupied(first) if rule.may_be_regrouped() => {
-                            let spellings = [&*first.get().1, rows.field(column)];
+                            let both = [&*spellings[first.index()], rows.field(column)];
                             for own in
-                                spellings.map(digit_breaks).into_iter().filter(|it| !it.is_empty())
+                                both.map(digit_breaks).into_iter().filter(|it| !it.is_empty())
                             {
                                 if *groupings.entry(*first.key()).or_insert(own.clone()) != own {
                                     flawed.insert(key.clone(), KeyFlaw::Regrouped);
@@ -130,7 +144,8 @@ impl Listing {
                             if has_doubts(sheet, was_filed) {
                                 forms.note(rows, column, *place.key());
                             }
-                            place.insert((key, rows.spelling(column)));
+                            spellings.push(rows.spelling(column));
+                            place.insert((key, 0));
                         }
                     }
                     Ok(())
@@ -141,22 +156,27 @@ impl Listing {
         for (number, flaw) in forms.unlike() {
             flawed.entry(found[&number].0.clone()).or_insert(flaw);
         }
-        found.retain(|_, (key, _)| !flawed.contains_key(key));
-        let mut numbers = Vec::from_iter(found.keys().copied());
-        numbers.resize(axis.rows, 0);
-        numbers.sort_unstable();
-        let (mut positions, mut labels) = (HashMap::default(), Vec::new());
-        for (number, (key, label)) in found {
-            let position = numbers.partition_point(|other| *other < number);
-            positions.insert(key, position);
-            labels.push((position, label));
+        let is_sound = Vec::from_iter(found.values().map(|(key, _)| !flawed.contains_key(key)));
+        let mut order = Vec::from_iter(found.keys().copied().zip(0..).filter(|it| is_sound[it.1]));
+        order.sort_unstable();
+        let mut numbers = vec![0; axis.rows - order.len()];
+        for (number, nth) in order {
+            found[nth].1 = numbers.len();
+            numbers.push(number);
         }
+        let labels = found.values().map(|(_, position)| *position).zip(spellings).zip(&is_sound);
+        let labels = labels.filter_map(|(label, is_sound)| is_sound.then_some(label)).collect();
+        placed.retain(|(_, nth)| is_sound[*nth]);
+        placed.iter_mut().for_each(|(_, place)| *place = found[*place].1);
+        placed.sort_unstable();
         let list = KeyList { numbers, labels };
         Ok(Self {
             list,
             digits: forms.digits(),
             rule,
-            positions,
+            positions: found,
+            salt: salt.clone(),
+            placed,
             flawed,
             likeness: OnceCell::new(),
             was_filed,
@@ -170,7 +190,12 @@ impl Listing {
 
     /// The position of a key that stands in one field.
     pub fn find(&self, text: &str) -> Option<usize> {
-        self.positions.get(&Cleaned::of_field(text, self.rule).ok()?).copied()
+        self.position_of(&Cleaned::of_field(text, self.rule).ok()?)
+    }
+
+    fn position_of(&self, key: &Cleaned) -> Option<usize> {
+        let (own, position) = self.positions.get(&self.salt.number(key))?;
+        (own == key && !self.flawed.contains_key(key)).then_some(*position)
     }
 
     /// Whether a field could be a key. In a book that was filed, only its keys are.
@@ -190,9 +215,12 @@ impl Listing {
 
     /// The position of the current row's key, or why it has none.
     pub fn place(&self, rows: &Rows, column: usize) -> Result<usize, KeyFlaw> {
+        if let Ok(at) = self.placed.binary_search_by_key(&id_of(rows), |row| row.0) {
+            return Ok(self.placed[at].1);
+        }
         let key = key_of(rows, column, self.rule, self.was_filed)?;
         let flaw = || self.flawed.get(&key).copied().unwrap_or(KeyFlaw::Stray);
-        self.positions.get(&key).copied().ok_or_else(flaw)
+        self.position_of(&key).ok_or_else(flaw)
     }
 
     /// Whether a row with this flaw is set aside, whatever the options say.

@@ -81,10 +81,12 @@ fn is_garbled(text: &str) -> bool {
         text[..at].ends_with(char::is_alphabetic) && text[at + 1..].starts_with(char::is_alphabetic)
     };
     let was_utf8 = || {
-        let (bytes, _, has_others) = WINDOWS_1252.encode(text);
-        !has_others && is_surely_utf8(&bytes, true)
+        // UTF-8 starts a letter with one of these bytes, and the next is no ASCII either.
+        let mut pairs = text.chars().zip(text.chars().skip(1));
+        pairs.any(|(one, next)| matches!(one, 'Â'..='ô') && !next.is_ascii())
+            && matches!(WINDOWS_1252.encode(text), (bytes, _, false) if is_surely_utf8(&bytes, true))
     };
-    text.split("_x").skip(1).any(is_escape)
+    (text.contains('_') && text.split("_x").skip(1).any(is_escape))
         || (text.match_indices('?').any(is_lost) && !text.contains('='))
         || (!text.is_ascii() && (text.contains(char::REPLACEMENT_CHARACTER) || was_utf8()))
 }

@@ -18,6 +18,7 @@ pub(crate) const DIVIDER: char = '|';
 const SHEET_DIGITS: usize = 15;
 
 /// What ties the keys' numbers to one night, so that a collision lasts no longer.
+#[derive(Clone)]
 pub struct Salt(Sha256);
 
 impl Salt {
