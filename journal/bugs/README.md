@@ -920,7 +920,9 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [keys-drive-the-terminal](keys-drive-the-terminal.md) | A secret key's control codes reached the terminal |
 | [keys-floats-pass](keys-floats-pass.md) | Some floats passed as secret keys |
 | [keys-footer-skip-drops-rows](keys-footer-skip-drops-rows.md) | `--footer skip` dropped the last secret keys if their amounts were faulty |
+| [keys-lose-all-their-zeros](keys-lose-all-their-zeros.md) | Keys that had all lost their leading zeros missed in silence |
 | [keys-lose-what-their-format-shows](keys-lose-what-their-format-shows.md) | A workbook's key lost the zeros and letters that its format shows |
+| [keys-name-outside-a-table-of-codes](keys-name-outside-a-table-of-codes.md) | A plain name outside a table of coded keys was left out |
 | [keys-numbers-stayed-on-a-stack](keys-numbers-stayed-on-a-stack.md) | The numbers of secret keys stayed on a node's stacks |
 | [keys-on-a-further-sheet](keys-on-a-further-sheet.md) | Secret keys on a further sheet or above the header were left out |
 | [keys-parts-joined-with-a-slash](keys-parts-joined-with-a-slash.md) | A key of two parts was written so that it read back as another |
