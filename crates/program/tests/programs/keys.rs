@@ -257,7 +257,7 @@ fn a_reader_gets_the_numbers_of_the_keys_that_were_hit() {
     assert_eq!(plan.evaluate_parts(&books, &[])[0][0].values, wanted.map(Some));
     let run = run(&plan, &books, &Setup::default());
     assert_eq!(run.parts[0][0].to_i128s().unwrap(), wanted);
-    assert!(run.outcome.outputs.is_empty());
+    assert!(run.outcome.outputs.len() == 1 && keys::has_present_cleaning(&run.outcome));
     assert_eq!(plan.unaggregated(), ["named"]);
 }
 
