@@ -69,6 +69,7 @@ None of these was built.
 ## Wrong guesses
 
 - The precedence first ended for good when the book had not moved for 10 s. But a late book's slip is the last in every peer's queue, so it would have ended just before the book began to leave. It now only lapses.
+- A member that was needed first stood back again as soon as any later lot was made without its dealing. But the lots that were sealed by then could not have had one, and had needed its answers. It now helps until a lot that opened later is made without its dealing.
 - A profile among ten showed no function above a fifth of the time, and those were the kernels. The pieces' waste does not show there, as it grows with t.
 
 ## What is left

@@ -37,7 +37,7 @@ pub(crate) struct Bystander {
     seen: Option<(LotId, LotPhase, usize, u64)>,
     /// The wait for that to change.
     standstill: Timer,
-    /// The lot with which the others could not go on. It helps until they have made a later one without its dealing.
+    /// The newest lot when the others could not go on. It helps until they have made a later one without its dealing.
     needed_for: Option<LotId>,
 }
 
@@ -75,11 +75,12 @@ impl Bystander {
         if std::mem::replace(&mut self.seen, seen) != seen {
             self.standstill = Timer::default();
         }
-        if let Some(lot) = oldest.filter(|_| self.needed_for.is_none()) {
+        if oldest.is_some() && self.needed_for.is_none() {
             let patience = cx.wait(Wait::Bystander) + 2 * cx.io.log_delay;
             let is_stuck = (cx.others() - cx.gone()).len() < cx.committee.quorum()
                 || cx.after(&mut self.standstill, patience);
-            self.needed_for = is_stuck.then_some(lot.id);
+            self.needed_for =
+                session.lots_in_flight().last().filter(|_| is_stuck).map(|lot| lot.id);
         }
         self.needed_for.is_some()
     }

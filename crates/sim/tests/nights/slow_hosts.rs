@@ -164,9 +164,9 @@ fn a_restless_member_deals_stock_only_if_the_others_lack_a_quorum() -> Outcome {
     Ok(())
 }
 
-/// Whether party 3 helps with the last lot, if it gets nothing of the first three until then, and party 1 has taken
+/// Whether party 3 acks in the last lot, if it gets nothing of the first three until then, and party 1 has taken
 /// this step after the sixth. The result then needs it.
-fn helps_while_it_is_behind(step: Step) -> Outcome<bool> {
+fn acks_while_it_is_behind(step: Step) -> Outcome<bool> {
     use tidewater_protocol::{Request, Topic, avss::Slot};
     let mut world = World::new(long_night(4, Program { lanes: 2400, wide: true, ..PRODUCTS }, 300));
     world.reach(0, Milestone::Opened)?;
@@ -193,10 +193,10 @@ fn helps_while_it_is_behind(step: Step) -> Outcome<bool> {
 
 #[test]
 fn a_member_that_is_behind_leaves_new_lots_to_the_others_unless_they_need_it() -> Outcome {
-    assert!(!helps_while_it_is_behind(Step::Wait(ms(0)))?);
-    assert!(helps_while_it_is_behind(Step::Gag(set([1]), Traffic::Dealings))?);
-    assert!(helps_while_it_is_behind(Step::Gag(set([1]), Traffic::Reductions))?);
-    Ok(())
+    assert!(!acks_while_it_is_behind(Step::Wait(ms(0)))?);
+    assert!(acks_while_it_is_behind(Step::Gag(set([1]), Traffic::Dealings))?);
+    // Here no lot needs its ack, but none is made without its answers.
+    acks_while_it_is_behind(Step::Gag(set([1]), Traffic::Reductions)).map(drop)
 }
 
 #[test]

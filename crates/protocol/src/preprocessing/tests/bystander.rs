@@ -15,7 +15,7 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let bench = Bench::open(8 * ONE_LOT);
+        let bench = Bench::open(40 * ONE_LOT);
         Self { station: Station::new(&bench, 6), bench, bystander: Bystander::default() }
     }
 
@@ -56,8 +56,12 @@ fn it_helps_when_lots_stand_still_in_any_phase_until_the_others_make_one_without
     let lot = rig.bench.deal_lot(0..6);
     assert_eq!([2, 2].map(|seconds| rig.help(seconds, 9)), [Help::Nothing; 2]);
     assert_eq!(rig.help(1, 9), Help::All);
+    let open = rig.bench.session().lots_in_flight().count();
     rig.bench.reduce(lot, 0..6);
     rig.bench.pass(lot, 0..6);
+    // Those were too far on for its dealing, and may have needed its answers.
+    (1..open).for_each(|_| rig.make_lot(6));
+    assert_eq!(rig.help(0, 9), Help::All);
     rig.make_lot(7);
     assert_eq!(rig.help(0, 9), Help::All);
     rig.make_lot(6);
