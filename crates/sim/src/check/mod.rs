@@ -80,7 +80,6 @@ const LASTING: &[&str] = &[
     "secret/archive/submissions/",
     tidewater_protocol::kept::store::PREFIX,
     "desk@",
-    "record-arriving/",
     "reputation@",
     "membership@",
 ];
