@@ -28,7 +28,7 @@ pub struct LongBooks {
     pub above_bytes: usize,
     /// The most bytes in a piece.
     pub piece_bytes: usize,
-    /// The corrections that may be pending at once, besides the t that faulty banks can keep so.
+    /// The corrections that always have room at once, besides the t that faulty banks can keep so.
     pub spare_corrections: usize,
     /// The most bytes in the shares of the short books that one repair covers, unless one alone has more.
     pub repaired_bytes: usize,
@@ -70,7 +70,7 @@ impl LongBooks {
         (self.repaired_bytes / shared_bytes.max(1)).max(1)
     }
 
-    /// The corrections of long books that a session takes at once.
+    /// The corrections of long books that a session has room for, however many books are dispersed.
     pub fn corrections(&self, committee: Committee) -> usize {
         committee.n.min(committee.t() + self.spare_corrections)
     }

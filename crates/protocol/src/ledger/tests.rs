@@ -130,7 +130,7 @@ fn a_quorum_of_acks_is_not_enough_while_an_unseeded_party_lacks_its_share() {
 
 #[test]
 fn corrections_of_long_books_take_turns_and_a_first_book_needs_no_place() {
-    for (piece_bytes, places) in [(Some(16), 3), (None, 6)] {
+    for (piece_bytes, places) in [(Some(16), 4), (None, 6)] {
         let mut bench = Bench::open(0);
         bench.ledger.sessions.values_mut().next().unwrap().piece_bytes = piece_bytes;
         (0..6).for_each(|bank| _ = bench.file(bank, 1));
@@ -147,6 +147,23 @@ fn corrections_of_long_books_take_turns_and_a_first_book_needs_no_place() {
         bench.post(6, Purpose::Input { version: 2 });
         assert_eq!(pending(&bench), Vec::from_iter((1..places).chain([6])));
     }
+}
+
+#[test]
+fn fewer_corrections_have_a_place_if_every_book_has_its_blobs() {
+    let mut bench = Bench::open(0);
+    bench.ledger.sessions.values_mut().next().unwrap().piece_bytes = Some(16);
+    for bank in 0..7 {
+        let id = bench.post(bank, Purpose::Input { version: 1 });
+        bench.motion(0..5, Motion::Avss(avss::Motion::Ack(id)));
+        let roots = vec![(5, Digest::default()), (6, Digest::default())];
+        bench.motion(bank..bank + 1, Motion::Avss(avss::Motion::Disperse(id, roots)));
+        let hold = avss::Motion::Hold(id, (5..7).collect(), bench.ledger.record.next_id.id());
+        bench.motion(0..5, Motion::Avss(hold));
+    }
+    assert_eq!(bench.accepted().len(), 7);
+    (0..7).for_each(|bank| _ = bench.post(bank, Purpose::Input { version: 2 }));
+    assert_eq!((0..7).filter(|bank| bench.session().pending_of(*bank).is_some()).count(), 3);
 }
 
 #[test]

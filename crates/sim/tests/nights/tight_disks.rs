@@ -132,7 +132,7 @@ fn the_correction_of_a_bank_that_has_died_holds_up_no_other() -> Outcome {
     Ok(())
 }
 
-/// Two of seven keep their corrections pending for ever, which leaves one place for the other five.
+/// Two of seven keep their corrections pending for ever, which leaves two places for the other five.
 #[test]
 fn corrections_of_long_books_take_turns_on_the_least_disk_beside_t_that_never_end() -> Outcome {
     let stalled = set([5, 6]);
@@ -150,7 +150,7 @@ fn corrections_of_long_books_take_turns_on_the_least_disk_beside_t_that_never_en
     world.play([Step::Crash(stalled)])?;
     world.run_until(|world| {
         assert!(world.now() < seconds(800), "a correction starves");
-        assert!(stalled.is_subset(pending(world)) && pending(world).len() <= 3);
+        assert!(stalled.is_subset(pending(world)) && pending(world).len() <= 4);
         (0..5).all(|bank| world.receipted(bank, 0) == Some(2))
     })
 }
@@ -260,9 +260,8 @@ fn a_night_of_which_a_small_party_has_nothing_does_not_keep_it_from_the_first() 
     run_to_result(&mut world, 0)
 }
 
-/// Known issue 212. Two of seven die while they correct, and a third has a thin link. Every disk has room to spare.
+/// Two of seven die while they correct, and a third has a thin link.
 #[test]
-#[should_panic(expected = "the correction has no place")]
 fn a_healthy_banks_correction_does_not_wait_for_dead_and_slow_ones() {
     let mut scenario = correcting(long_night(7, Program { lanes: 1200, ..BOOKS }, 900), 1);
     scenario.nights[0].banks[0].books[1].0 = seconds(90);
