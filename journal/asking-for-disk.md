@@ -1,5 +1,7 @@
 # Asking for disk before taking it
 
+> **Since then.** The ledger now [counts the disk](counting-the-disk.md), and the charge holds one lot at its worst. So step 5 is gone, and liars can no longer make a night wait for space.
+
 ## The problem
 
 The ledger limits stock in items and in numbers of lots, but the disk holds what the items are made from. Approval asked for an estimate, nothing enforced it, and a write that found no space ended the node.

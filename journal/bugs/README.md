@@ -994,8 +994,10 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [returning-bank-missed-the-open-night](returning-bank-missed-the-open-night.md) | A bank that was down never joined tonight after a change of terms |
 | [room-approved-input-took-no-book](room-approved-input-took-no-book.md) | Approval took an input for which no book could be submitted |
 | [room-cold-night-passed-its-reserve](room-cold-night-passed-its-reserve.md) | A healthy cold night took more disk than approval reserved |
+| [room-correction-waited-for-a-place](room-correction-waited-for-a-place.md) | Dead and slow banks held every place for corrections |
 | [room-dead-bank-filled-the-disks](room-dead-bank-filled-the-disks.md) | One dead or paused bank filled the others' disks, which ended their nodes |
 | [room-deposit-killed-a-small-node](room-deposit-killed-a-small-node.md) | One bank's long tables killed another bank's small node at every start |
+| [room-faults-took-stock-beyond-its-charge](room-faults-took-stock-beyond-its-charge.md) | Faulty banks could take a night's stock beyond its charge |
 | [room-finished-night-killed-a-small-node](room-finished-night-killed-a-small-node.md) | A finished night with long terms killed a small node at every start |
 | [room-floor-stalled-an-approved-night](room-floor-stalled-an-approved-night.md) | The floor of free space stalled a night that had been approved |
 | [room-larger-ask-ended-an-order](room-larger-ask-ended-an-order.md) | Asking for a lot at its worst ended the nights of an order that had run |
@@ -1007,6 +1009,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [room-publication-killed-small-nodes](room-publication-killed-small-nodes.md) | One unreviewed publication killed every small node, at each start |
 | [room-publication-passed-the-limit-of-cells](room-publication-passed-the-limit-of-cells.md) | An allowed publication took a night past 4,194,304 cells |
 | [room-publication-passed-the-limit-of-terms](room-publication-passed-the-limit-of-terms.md) | An allowed publication took a night's terms past 256 MiB |
+| [room-repairs-of-short-books-were-not-reserved](room-repairs-of-short-books-were-not-reserved.md) | Liars' open repairs of short books could pass a night's charge |
 | [room-small-disk-never-got-its-turn](room-small-disk-never-got-its-turn.md) | A node with the disk for one night never ran the first sealed one |
 | [room-small-node-did-not-say-why-it-takes-no-book](room-small-node-did-not-say-why-it-takes-no-book.md) | A node that could not afford a night gave no reason for a missing receipt |
 | [roster-change-dropped-a-record-of-positions](roster-change-dropped-a-record-of-positions.md) | A change of roster right after a night dropped the record of its positions |

@@ -50,9 +50,9 @@ def fill_the_disk(consortium: Consortium, nodes: list[Node]) -> tuple[list[objec
     """Gives a job of which these nodes then hold only one night, and a book for it."""
     for node in nodes:
         node.kill()
-        node.configure(disk_mib="4")
+        node.configure(disk_mib="8")
     start(nodes)
-    lanes = 24_000
+    lanes = 25_700
     source = f"axis lane = {lanes}\ninput x[lane]: field\n"
     job = program(consortium, source + "output out.value[lane]: field = sum(x, bank)\n")
     return job, consortium.write("x.csv", "lane,x\n" + "".join(f"{i},{i}\n" for i in range(lanes)))

@@ -185,12 +185,12 @@ def test_a_new_holiday_ends_no_retries_of_a_night_that_the_nodes_have_refused(
     series: Series,
 ) -> None:
     series.order(*large(series, 2000), "--currency", "USD")
-    each(lambda node: node.configure(disk_mib="100"), series.nodes)
+    each(lambda node: node.configure(disk_mib="700"), series.nodes)
     series.become_due()
     series.until(lambda node: "MiB of disk" in (scheduled(node)["error"] or ""))
     # This is confirmed behind each bank's word that the night is due.
     everyone(series.nodes, "token", "new", "marker", "--allow", "read")
-    each(lambda node: node.configure(disk_mib="1000"), series.nodes)
+    each(lambda node: node.configure(disk_mib="4000"), series.nodes)
     # The night is not due by this clock, so the holiday comes before the next try.
     series.clock.set(CUTOFF - 7000, series.nodes)
     everyone(series.nodes, "schedule", "holidays", "n", "--add", "2030-12-25")

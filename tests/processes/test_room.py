@@ -127,7 +127,7 @@ def test_a_night_with_a_dead_bank_ends_on_the_disk_that_approval_asks(
         each(lambda node: leave_free(node, 8), alive)
         assert soon(lambda: alive[0].json("status")["disk_budget_bytes"] < 16 << 20, PATIENCE)
         refused = alive[0].answer("approve", "monday", *job, "--yes")
-        asked = re.search(r"needs (?:up to|about) (\d+) MiB", refused.stderr)
+        asked = re.search(r"needs about (\d+) MiB", refused.stderr)
         assert asked, refused
         each(lambda node: leave_free(node, int(asked[1]) + 4), alive)
         # The lots are then planned for a quorum, which makes them largest.

@@ -116,13 +116,13 @@ def test_until_agreed_ends_once_the_new_terms_have_had_their_quorum(series: Seri
 
 
 def large(series: Series, new_groups: int) -> list[object]:
-    """A night takes 61 MiB of disk, and 175 with 2,000 new groups."""
+    """A night takes 508 MiB of disk, and 1,128 with 2,000 new groups."""
     rows = (f"c{at},g{at % 200 if at < 20_000 else at},1\n" for at in range(20_000 + new_groups))
     return ["--catalogue", series.consortium.write("l.csv", "cell,group,limit\n" + "".join(rows))]
 
 
 def test_a_publication_that_the_nodes_cannot_afford_stops_no_night(series: Series) -> None:
-    each(lambda node: node.configure(disk_mib="155"), series.nodes)
+    each(lambda node: node.configure(disk_mib="1000"), series.nodes)
     series.clock.set(CUTOFF - 7000, series.nodes)
     series.follow(*large(series, 0), "--currency", "USD", "--allow", "limits,cells")
     refused = series.publish(*large(series, 2000))
@@ -136,7 +136,7 @@ def test_a_publication_that_the_nodes_cannot_afford_stops_no_night(series: Serie
 def test_a_due_night_that_outgrows_the_nodes_takes_the_next_tables(series: Series) -> None:
     series.follow(*large(series, 0), "--currency", "USD", "--allow", "limits,cells")
     assert series.publish(*large(series, 2000)).returncode == 0
-    each(lambda node: node.configure(disk_mib="155"), series.nodes)
+    each(lambda node: node.configure(disk_mib="1000"), series.nodes)
     series.become_due()
     series.until(lambda node: "MiB of disk" in (scheduled(node)["error"] or ""))
     assert series.publish(*large(series, 1)).returncode == 0

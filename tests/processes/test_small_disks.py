@@ -146,7 +146,7 @@ def test_a_kept_night_makes_way_for_no_other(
     clock = Clock(monkeypatch, consortium.root)
     alder, *_ = nodes = consortium.found()
     offer(45, nodes)
-    large, book = catalogue_of(consortium, 70_000), consortium.write("x.csv", "x\n7\n")
+    large, book = catalogue_of(consortium, 35_000), consortium.write("x.csv", "x\n7\n")
     bulky: list[object] = ["--program", consortium.write("bulky.tw", BULKY)]
     holiday(consortium, "holiday", nodes, [*large, "--disclose", "cells"])
     consortium.night("monday", nodes, bulky, book)
@@ -181,9 +181,14 @@ def test_a_kept_night_makes_way_for_no_other(
 
 def test_nights_that_nobody_files_in_stop_no_later_one(consortium: Consortium) -> None:
     nodes = consortium.found()
-    offer(7, nodes)
-    rows = "".join(f"counterparty-{i}/fx,g{i // 100},1000000.00\n" for i in range(2170))
-    job: list[object] = ["--catalogue", consortium.write("c.csv", f"cell,group,limit\n{rows}")]
+    # An offer is in whole MiB, so this seeks a night that leaves no room for further terms.
+    for cells in range(2170, 2400):
+        rows = "".join(f"counterparty-{i}/fx,g{i // 100},1000000.00\n" for i in range(cells))
+        job: list[object] = ["--catalogue", consortium.write("c.csv", CATALOGUE + rows)]
+        asked = nodes[0].json("approve", "x", "--preview", *job)["cost"]["disk_bytes"]
+        if 0 < -asked % (1 << 20) < 40_000:
+            break
+    offer_one_night(job, nodes)
     for name in ["saturday", "sunday"]:
         holiday(consortium, name, nodes, job)
     book = consortium.write("book.csv", "cell,amount\ncounterparty-0/fx,5.00\n")
@@ -207,7 +212,7 @@ def test_a_punctual_bank_is_told_that_its_night_may_have_lapsed(consortium: Cons
 
 def test_one_banks_books_in_parked_nights_stop_no_later_one(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
-    offer(4, nodes)
+    offer(7, nodes)
     source = "axis lane = 20000\ninput x[lane]: field\noutput out[lane]: field = sum(x, bank)"
     job: list[object] = ["--program", consortium.write("job.tw", source)]
     book = consortium.write("book.csv", "lane,x\n" + "".join(f"{i},{i}\n" for i in range(20_000)))
@@ -222,7 +227,7 @@ def test_one_banks_books_in_parked_nights_stop_no_later_one(consortium: Consorti
 
 def test_a_query_takes_the_disk_of_a_night_that_is_hours_away(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
-    offer(20, nodes)
+    offer(160, nodes)
     cells = "".join(f"c{number},g{number // 100},1000.00\n" for number in range(4000))
     consortium.write("catalogue.csv", CATALOGUE + cells)
     consortium.night("monday", nodes, [*consortium.clearing, "--keep", "1h"])
@@ -241,7 +246,7 @@ def test_a_reader_leaves_the_disk_to_the_extended_night_that_it_reads(
 ) -> None:
     clock = Clock(monkeypatch, consortium.root)
     alder, *_ = nodes = consortium.found()
-    offer(7, nodes)
+    offer(11, nodes)
     first, second, extended = (time.time() + HOUR * hours for hours in (1, 2, 3))
     inputs = """axis lane = 60000
         input x[lane]: integer in 0 .. 99999999

@@ -71,7 +71,7 @@ fn assert_approved(plan: &Plan, memory: u64, disk: u64) {
 #[test]
 fn the_default_night_is_approved_on_the_machines_of_the_manual() {
     for (banks, filers, memory, disk) in [
-        (4, 0, 3, 1),
+        (4, 0, 3, 2),
         (4, 2000, 4, 14),
         (100, 0, 8, 6),
         (100, 2000, 12, 20),
@@ -107,7 +107,7 @@ fn a_credit_register_is_approved_among_a_hundred_with_and_without_a_floor() {
         let plan = admitted(Disclosure::Groups, 100, (4_000_000, 1_000_000), 0, floored);
         assert!(plan.is_cold() && u64::from(plan.window_mib()) << 20 >= plan.stock_ahead().bytes());
         assert!(plan.terms_bytes() < tidewater_protocol::MAX_TABLES as u64 / 2);
-        assert_approved(&plan, 15, 19);
+        assert_approved(&plan, 15, 22);
     }
 }
 
@@ -124,7 +124,7 @@ fn a_reader_gets_a_registers_group_nets_and_is_told_to_ask_for_no_more() {
         with_readers(job, &[(reader.clone(), Gets::GroupNets)])
     };
     let plan = admitted(Disclosure::Groups, 100, (4_000_000, 1_000_000), 0, published);
-    assert_approved(&plan, 15, 19);
+    assert_approved(&plan, 15, 23);
     let greedy = with_readers(Job::clone(plan.job()), &[(reader, Gets::Nets)]);
     drop(plan);
     let refusal = compile(greedy.into(), 100).map(drop).unwrap_err().cause;

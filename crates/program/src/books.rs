@@ -1,7 +1,6 @@
 //! What the banks' books take of a node, whole or in pieces.
 //!
-//! A *Δ* is one member's shares of one book. The disk here is a bound, which holds whatever t members do, but
-//! for 64 MiB of short books' repairs.
+//! A *Δ* is one member's shares of one book. The disk here is a bound, which holds whatever t members do.
 
 use crate::{Footprint, Plan};
 use serde::Serialize;
@@ -12,9 +11,6 @@ use tidewater_base::Committee;
 const BYTES_FOR_EACH_PIECE: u64 = 64;
 /// The repairs that may be open at once, besides the t that faulty members can keep so.
 const SPARE_REPAIRS: usize = 2;
-/// The part of the disk for short books' repairs that is left to the slack that a node needs anyway, for its log and
-/// its archive. Among few members it would more than double what a small night is charged.
-const UNRESERVED_FOR_REPAIRS: u64 = 64 << 20;
 /// The whole Δ that are in memory at once while books are dealt: the dealer's secrets, their sum over all
 /// members, and one that is joined and checked.
 const DELTAS_IN_FILING: u64 = 4;
@@ -83,7 +79,7 @@ fn with_fragments(committee: Committee, bytes: u64) -> u64 {
 }
 
 impl Plan {
-    fn has_long_books(&self) -> bool {
+    pub(crate) fn has_long_books(&self) -> bool {
         self.is_banks_side() && self.shared_bytes() > self.long_books().above_bytes
     }
 
@@ -107,7 +103,7 @@ impl Plan {
 
     /// The disk for the lots of all repairs that can be open. Each has n dealings, which give masks of n-2t times their
     /// length, and t parties may ack none of them.
-    fn repairs_disk(&self) -> u64 {
+    pub(crate) fn repairs_disk(&self) -> u64 {
         let (books, committee) = (self.long_books(), self.committee());
         let open = LongBooks::open_repairs(committee);
         let masked = if self.has_long_books() {
@@ -118,8 +114,7 @@ impl Plan {
             (open + batch - 1) as u64 * self.delta_disk()
         };
         let dealt = masked * committee.n as u64 / (committee.n - 2 * committee.t()) as u64;
-        let unreserved = if self.has_long_books() { 0 } else { UNRESERVED_FOR_REPAIRS };
-        with_fragments(committee, dealt).saturating_sub(unreserved)
+        with_fragments(committee, dealt)
     }
 
     /// The disk for a node's shares of every bank's book. No dealer need have seeded it.
@@ -136,19 +131,8 @@ impl Plan {
     /// nights use much of it, so stock may lie there. The ledger drops that before the books need the room.
     pub(crate) fn disk_to_lend(&self) -> u64 {
         let of_fragments = self.dispersed_disk(self.banks()) - self.books_bytes();
-        if self.has_long_books() { of_fragments + self.disk_free_after_seal() } else { 0 }
-    }
-
-    /// The part of that which no book can need once the session is sealed.
-    pub(crate) fn disk_free_after_seal(&self) -> u64 {
-        let free = self.corrections_disk().saturating_sub(2 * self.most_in_wires());
-        if self.has_long_books() { free } else { 0 }
-    }
-
-    /// How many fragments of long books that has room for, beside so many bytes of stock.
-    pub(crate) fn fragments_beside(&self, lent: u64) -> u32 {
-        let fragment = self.delta_disk().div_ceil(self.committee().t() as u64 + 1);
-        (self.disk_to_lend().saturating_sub(lent) / fragment.max(1)) as u32
+        let of_corrections = self.corrections_disk().saturating_sub(2 * self.most_in_wires());
+        if self.has_long_books() { of_fragments + of_corrections } else { 0 }
     }
 
     /// The disk for the corrections of long books. Each has its fragments in the room for its draft's.
@@ -210,9 +194,8 @@ impl Plan {
 mod tests {
     use crate::{Job, compile};
 
-    /// Known issue 209. Each liar can keep a repair open, whose lot has more than a book's shares.
+    /// Each liar can keep a repair open, whose lot has more than a book's shares.
     #[test]
-    #[should_panic(expected = "repairs are not reserved")]
     fn the_reserve_has_the_repairs_of_short_books() {
         let source = "axis i = 100_000  input x[i]: field  output all: field = sum(x)".into();
         let plan = compile(Job { source, ..Job::default() }.into(), 4).unwrap();

@@ -8,6 +8,8 @@ use crate::{Cost, Footprint, Plan};
 
 /// What a node's store takes for the smallest session.
 const LEAST_DISK: u64 = 8 << 20;
+/// The most stock and opened values that a cold session keeps, with the least window.
+const KEPT_WHEN_COLD: u64 = 1120 << 20;
 
 /// How much of its stock a node holds at once, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +64,7 @@ impl Plan {
         let least = Footprint::WINDOWS * Footprint::WINDOW;
         // Kinds share lots, whose dealings stay until the last kind is used up.
         let shared = if demand.iter().count() > 1 { 3 * least } else { 0 };
-        let kept = window - least + Footprint::MOST_KEPT_WHEN_COLD + shared;
+        let kept = window - least + KEPT_WHEN_COLD + shared;
         let run = if cold { stock.min(kept) + 2 * self.most_in_wires() } else { stock };
         // The reserve for filers, readers and kept nights is for a healthy run already.
         let of_banks = self.dispersed_disk(committee.n) + self.passing_disk(self.most_in_wires());

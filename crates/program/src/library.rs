@@ -236,14 +236,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_window_is_a_last_line_that_costs_a_cold_session_disk() {
+    fn a_window_is_a_last_line() {
         let source = "axis i = 1000000\ninput x[i]: field\nlet p = sum(x, bank)\n\
                       repeat 99 { p = p * (p + 1) }\noutput o: field = sum(p, i)\n";
         let plan = |source: String| crate::compile(Job { source, ..Job::default() }.into(), 4);
-        let disk = |mib| plan(with_window(source, mib)).map(|it| it.footprint().cold_disk).ok();
+        let window = |mib| plan(with_window(source, mib)).map(|it| it.window_mib()).ok();
         assert_eq!(with_window(&with_window(source, Some(704)), None), source);
-        assert!(disk(Some(352)).is_some_and(|usual| Some(usual + (352 << 20)) < disk(Some(704))));
-        assert!(disk(None).is_some() && disk(Some(351)).or(disk(Some(65_537))).is_none());
+        let windows = [None, Some(704), Some(351), Some(65_537)].map(window);
+        assert_eq!(windows, [Some(352), Some(704), None, None]);
         assert!(plan(format!("window 704\n{source}")).is_err());
 
         let source = with_window(&clearing_source(Disclosure::Cells, false), Some(704));

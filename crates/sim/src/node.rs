@@ -100,6 +100,7 @@ pub(crate) struct Node {
     /// Whether its results and records lie beside that disk. A real node offers what those leave.
     pub has_archive_apart: bool,
     pub may_refuse_approvals: bool,
+    pub disk_check: crate::check::disks::DiskCheck,
     lie: Option<How>,
     /// How far its wall clock is ahead.
     pub skew: Duration,
@@ -120,6 +121,7 @@ impl Node {
             process: None,
             outages: 1,
             armed: None,
+            disk_check: Default::default(),
             recovering: false,
             has_lost_disk: false,
             uplink: None,

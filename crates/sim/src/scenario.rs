@@ -31,8 +31,10 @@ pub struct Scenario {
     pub encrypts: bool,
     /// Whether books of any length travel whole. Otherwise most are long, and travel in pieces.
     pub has_short_books: bool,
-    /// The MiB that a cold night's window borrows from long books. Each whole 352 is beside its own 352, and the rest is part of those.
+    /// The MiB that a cold night's window borrows from long books, beside its own 352.
     pub borrowed_mib: u32,
+    /// Whether its nights have only the least room for their lots.
+    pub is_frugal: bool,
     /// Whom a cheating dealer cheats, if not a party of its own choice.
     pub victim: Option<Party>,
     /// How the network behaves.
@@ -108,7 +110,7 @@ impl Scenario {
         if self.has_short_books {
             limits.long_books.above_bytes = usize::MAX;
         }
-        Limits { borrowed_mib: self.borrowed_mib, ..limits }
+        Limits { borrowed_mib: self.borrowed_mib, is_frugal: self.is_frugal, ..limits }
     }
 
     /// The longest that one plot's restores may take together. A plot holds each up for 65 s, and the
@@ -158,6 +160,7 @@ impl Scenario {
             encrypts: false,
             has_short_books: false,
             borrowed_mib: 0,
+            is_frugal: false,
             decides: false,
             victim: None,
             weather: Weather::calm(),

@@ -164,8 +164,7 @@ impl Hub {
 
     /// What the host can spare now for the sessions of this roster.
     pub fn resources(&self, roster: &Roster) -> Resources {
-        let own = resources::measure(&self.folder, &self.config, roster);
-        Resources { quorum_disk: self.view().engine.disk_budget.unwrap_or(0), ..own }
+        resources::measure(&self.folder, &self.config, roster)
     }
 
     /// The memory in which the node may work on terms and tables.

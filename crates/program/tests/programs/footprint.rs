@@ -58,17 +58,6 @@ fn no_result_is_larger_than_its_estimate() {
 }
 
 #[test]
-fn a_cold_session_needs_only_the_disk_that_it_keeps() {
-    let source = "input x: field\naxis lane = 100000\nlet a = sum(x, bank) + index(lane)\n\
-                  repeat 1000 { a = a * a }\noutput o: field = sum(a)\n";
-    let plan = plan(job(source), 4);
-    let [warm, cold] = [false, true].map(|cold| plan.footprint().when(cold).disk >> 20);
-    // A run of it peaked at 790 MiB.
-    assert!(warm > 3000 && (790..1200).contains(&cold), "{warm} and {cold}");
-    assert!(plan.explain().contains("GB if cold"));
-}
-
-#[test]
 fn narrow_layers_have_no_further_steps_in_flight() {
     let source = "input x: field\naxis lane = 100000\nlet a = sum(x, bank) + index(lane)\n\
                   repeat 100 { a = a * a }\noutput o: field = sum(a)\n";
@@ -143,11 +132,6 @@ fn a_cold_session_holds_the_lots_for_a_window_of_each_kind() {
 }
 
 #[test]
-fn a_cold_night_keeps_the_lots_that_its_kinds_share() {
-    assert_near(earlier_night(4, 2_000_000, 0).footprint().cold_disk, 2878);
-}
-
-#[test]
 fn books_and_lots_do_not_peak_together() {
     assert_near(night(4, 200_000, 0).footprint().memory, 620);
     assert_near(night(16, 200_000, 0).footprint().memory, 722);
@@ -164,7 +148,6 @@ fn filers_count_towards_the_memory_the_disk_and_the_bytes_sent() {
     // That run did not use the room for corrections and for members that fail.
     let unused = 3 * plan.books_bytes();
     assert_near(needs.disk - unused, 4129);
-    assert_near(needs.cold_disk - unused, 4129);
     // A carrier deals only a few books at once, however many wait in its spool.
     let more = earlier_night(100, 200_000, 10_000).footprint();
     assert!(more.memory < needs.memory + (16 << 20) && more.sent > needs.sent + 4 * 2000 * 100_000);
@@ -227,14 +210,6 @@ fn the_summary_gives_the_disk_that_a_healthy_cold_night_has_used() {
     let (_, rest) = summary.split_once("it uses about ").unwrap();
     let megabytes: f64 = rest.split_once(" MB of that disk").unwrap().0.parse().unwrap();
     assert_near((megabytes * 1e6) as u64, 745);
-}
-
-/// Known issue 260. The figure is from `journal/asking-for-disk.md`.
-#[test]
-#[should_panic(expected = "the charge is too small")]
-fn the_charge_of_a_night_holds_one_lot_at_its_worst() {
-    let mib = night(4, 40_000, 0).disk_needs(false).run >> 20;
-    assert!(mib >= 559, "the charge is too small: {mib} MiB");
 }
 
 #[test]

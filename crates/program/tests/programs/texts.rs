@@ -147,12 +147,17 @@ fn a_floor_replaces_the_last_and_is_refused_at_the_level_cells() {
 #[test]
 fn a_night_that_would_not_fit_the_usual_disk_is_cold_with_the_widest_window_that_does() {
     let job = catalogue(Disclosure::Groups, 100_000, vec![1_000_000; 1_000_000]);
-    let within = |job: &Job, usual_disk| {
+    let plain = |job: &Job, usual_disk| {
         let allowance = Allowance { usual_disk, ..Allowance::default() };
         compile_within(job.clone().into(), BANKS, allowance).unwrap()
     };
+    let run = |mib: Option<u32>| {
+        let bytes = u64::from(mib.unwrap_or(0)) << 20;
+        tidewater_program::Run { bytes, spare: bytes }
+    };
+    let within = |job: &Job, usual_disk| plain(job, usual_disk).with_reserve(usual_disk, run);
     let disk = |plan: &Plan| plan.footprint().disk_to_approve();
-    let warm = disk(&within(&job, u64::MAX));
+    let warm = disk(&plain(&job, u64::MAX));
     assert!(!within(&job, warm).is_cold());
 
     let roomy = within(&job, warm - 1);
@@ -161,22 +166,22 @@ fn a_night_that_would_not_fit_the_usual_disk_is_cold_with_the_widest_window_that
     assert!(roomy.explain().contains("It runs cold"));
 
     let with_window = |mib| Job { source: library::with_window(&job.source, mib), ..job.clone() };
-    let (least, most) = (disk(&within(&with_window(Some(352)), 0)), disk(&roomy));
-    let tight = within(&job, least.midpoint(most));
-    assert!((least.midpoint(most) - (8 << 20)..=least.midpoint(most)).contains(&disk(&tight)));
+    let least = disk(&plain(&with_window(Some(352)), 0).with_reserve(u64::MAX, run));
+    let between = least.midpoint(disk(&roomy));
+    let tight = within(&job, between);
+    assert!((between - (8 << 20)..=between).contains(&disk(&tight)));
     assert_eq!(tight.fingerprint(), roomy.fingerprint());
     // Only a window that does not fit borrows the room of corrections.
-    let lent = [&roomy, &tight].map(|plan| plan.disk_needs(true).lent_mib);
+    let lent = [&roomy, &tight].map(|plan| plan.disk_needs(true).lent);
     assert!(lent[0] == 0 && lent[1] > 0, "{lent:?}");
 
     // Among many banks, the corrections leave room for the least window to borrow as well.
     let among_many = |job: Job, usual_disk| {
-        compile_within(job.into(), 100, Allowance { usual_disk, ..Allowance::default() }).unwrap()
+        let allowance = Allowance { usual_disk: 0, ..Allowance::default() };
+        compile_within(job.into(), 100, allowance).unwrap().with_reserve(usual_disk, run)
     };
-    let less = disk(&among_many(with_window(Some(352)), 0)) - (10 << 20);
-    let cramped = among_many(job.clone(), less);
-    assert!((less - (2 << 20)..=less).contains(&disk(&cramped)));
-    assert!(cramped.disk_needs(true).lent_mib > cramped.window_mib() - 352);
+    let less = disk(&among_many(with_window(Some(352)), u64::MAX)) - (10 << 20);
+    assert!(disk(&among_many(job.clone(), less)) <= less);
 
     // A window that the terms name stays, and so does the plan of any other program.
     assert_eq!(within(&with_window(Some(400)), warm / 2).window_mib(), 400);

@@ -43,6 +43,7 @@ impl Former {
             usage: LotUse::Mask,
             dealt: dealt.clone(),
             enough: dealings.len(),
+            seeded: Default::default(),
             dealings: dealings.values().map(|it| (it.dealer, it.id)).collect(),
             state: LotState::Masks,
         };

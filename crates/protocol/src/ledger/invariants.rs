@@ -87,6 +87,7 @@ impl Session {
         let is_available = |blob| self.blobs[blob].is_available(committee);
         let is_covered =
             unacked.iter().all(|party| dealing.dispersed.get(&party).is_some_and(is_available));
+        let is_covered = is_covered || self.is_burnt(dealing);
         ensure!(dealing.complete == (is_covered && dealing.acks.len() >= committee.quorum()));
         // Exposure publishes an upheld input, which is harmless only for a convict's sealed one.
         let is_input = matches!(dealing.purpose, Purpose::Input { .. });
@@ -103,7 +104,7 @@ impl Session {
         let places = places + usize::from(self.is_refilled(lot.id));
         ensure!(places == usize::from(matches!(lot.state, LotState::Decided { .. })));
         if lot.phase() != LotPhase::Dealing {
-            ensure!(lot.dealings.len() >= committee.quorum());
+            ensure!(lot.dealings.len() >= committee.quorum() || lot.is_stripped());
             ensure!(lot.dealings.values().all(|id| self.avss.dealings[id].complete));
         }
         ensure!(

@@ -2,15 +2,27 @@
 //!
 //! An approval, a preview and the check of a publication all ask here, so none passes what another refuses.
 
-use crate::{Limits, MAX_DOCUMENT, Proposal, Terms, filers::FilerTerms, kept::KeptTerms};
-use tidewater_base::{Digest, codec};
-use tidewater_program::{Allowance, Error, Plan, admit, compile_within};
+use crate::{
+    Limits, MAX_DOCUMENT, Proposal, Terms, filers::FilerTerms, kept::KeptTerms,
+    preprocessing::Reserve,
+};
+use tidewater_base::{Committee, Digest, codec};
+use tidewater_program::{Allowance, Cost, Error, Plan, admit, compile_within};
 
 impl Limits {
     /// The plan of a proposal that has been approved.
     pub fn compile(&self, proposal: &Proposal, banks: usize) -> Result<Plan, Error> {
         compile_within(proposal.job.clone(), banks, self.allowance(proposal))
-            .map(|plan| plan.with_long_books(self.long_books))
+            .map(|plan| self.with_reserve(plan))
+    }
+
+    /// The same plan, with the disk that this ledger's books and lots take.
+    fn with_reserve(&self, plan: Plan) -> Plan {
+        let Cost { demand, opened_bytes: opened, .. } = plan.cost();
+        let committee = Committee { n: plan.banks() };
+        plan.with_long_books(self.long_books).with_reserve(self.bundles.usual_disk, |window_mib| {
+            Reserve { committee, limits: self, demand: &demand, opened, window_mib }.run()
+        })
     }
 
     /// The same plan, if these members may approve the proposal.
@@ -34,7 +46,7 @@ impl Limits {
             ));
         }
         let plan = admit(proposal.job.clone(), members, self.allowance(proposal))?;
-        let plan = plan.with_long_books(self.long_books);
+        let plan = self.with_reserve(plan);
         let terms = Terms {
             name: proposal.name.clone(),
             proposal: Digest::default(),
@@ -51,7 +63,7 @@ impl Limits {
             parts: plan.parts().iter().map(Into::into).collect(),
             kept: KeptTerms::of(&proposal.job, &plan, members).into(),
         };
-        let terms = terms.borrowing(self);
+        let terms = terms.borrowing(Committee { n: members.len() }, self);
         if !terms.fit() {
             return refuse(format!(
                 "the program needs {} kinds of stock, and a session takes about 400; split it",

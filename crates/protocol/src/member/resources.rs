@@ -24,8 +24,6 @@ pub struct Resources {
     pub disk: Option<u64>,
     /// The bytes that they could take before its disk is full, if that is known.
     pub host_disk: Option<u64>,
-    /// The bytes that a quorum offers. If that has the disk for a fault, this party may at worst stall.
-    pub quorum_disk: u64,
     /// The sessions that it is to do no work for, whatever they cost.
     pub held: BTreeSet<String>,
 }
@@ -49,16 +47,6 @@ impl Resources {
 
     /// Why this party cannot run, or no party could fetch, a plan with these needs.
     pub fn shortfall(&self, needs: &Footprint) -> Option<String> {
-        self.shortfall_with(needs, None)
-    }
-
-    /// The same for a new approval by hand, which also asks for the space that faults can take. Nobody is there to
-    /// free that for an order, and to leave its night out for fear of a fault would be one.
-    pub(crate) fn shortfall_by_hand(&self, needs: &Footprint) -> Option<String> {
-        self.shortfall_with(needs, self.host_disk)
-    }
-
-    fn shortfall_with(&self, needs: &Footprint, for_faults: Option<u64>) -> Option<String> {
         let lacks = |need: u64, has: Option<u64>| {
             has.filter(|has| need > *has).map(|has| (need.div_ceil(1 << 20), has >> 20))
         };
@@ -72,17 +60,8 @@ impl Resources {
         } else if let Some((need, has)) = lacks(memory, self.memory) {
             format!("with liars it needs up to {need} MiB of memory, and this node may use {has}")
         } else {
-            let (usual, most) =
-                (needs.disk_to_approve(), needs.disk_to_approve() + needs.disk_for_faults);
-            let (_, has) = lacks(usual, self.disk)
-                .or(lacks(most, for_faults).filter(|_| most > self.quorum_disk))?;
-            let [usual, most] = [usual, most].map(|bytes| bytes.div_ceil(1 << 20));
-            let with_faults =
-                format!("if members fail it needs up to {most} MiB of free space; otherwise ");
-            format!(
-                "{}it needs about {usual} MiB of disk, and this node has {has}; free some",
-                if most > usual { &with_faults } else { "" }
-            )
+            let (need, has) = lacks(needs.disk_to_approve(), self.disk)?;
+            format!("it needs about {need} MiB of disk, and this node has {has}; free some")
         })
     }
 }
@@ -106,32 +85,8 @@ mod tests {
     }
 
     #[test]
-    fn a_lot_at_its_worst_needs_free_space_and_no_larger_offer() {
-        let needs =
-            Footprint { disk: 400 << 20, disk_for_faults: 500 << 20, ..Footprint::default() };
-        let shortfall = |offered: u64, free: u64| {
-            let (disk, host_disk) = (Some(offered << 20), Some(free << 20));
-            let resources = Resources { disk, host_disk, ..Resources::default() };
-            assert_eq!(
-                resources.shortfall(&needs).is_some(),
-                offered < 400,
-                "an order needs no more"
-            );
-            resources.shortfall_by_hand(&needs)
-        };
-        assert_eq!(shortfall(400, 900), None);
-        assert!(
-            shortfall(399, 900).unwrap().contains("about 400 MiB of disk, and this node has 399")
-        );
-        assert!(shortfall(899, 899).unwrap().contains("up to 900 MiB of free space"));
-    }
-
-    #[test]
     fn the_estimate_for_a_cold_session_has_the_ledgers_sizes() {
         let limits = Limits::default();
-        let windows = limits.windows * limits.window_bytes;
-        let checkpoints = limits.replayed_checkpoints as u64 * limits.checkpoint_bytes;
-        assert_eq!(Footprint::MOST_KEPT_WHEN_COLD, windows + checkpoints);
         assert_eq!((Footprint::WINDOW, Footprint::WINDOWS), (limits.window_bytes, limits.windows));
     }
 

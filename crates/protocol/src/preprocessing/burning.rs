@@ -104,6 +104,7 @@ impl Session {
     pub(super) fn burn(&mut self, id: LotId) {
         self.enter(id, LotState::Burnt { seeds: BTreeMap::new(), refutations: BTreeMap::new() });
         self.online.attempt.setbacks.burnt.push(id);
+        self.drop_blobs(id);
     }
 
     pub(super) fn confess(

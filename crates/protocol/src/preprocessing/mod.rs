@@ -18,6 +18,7 @@ mod burning;
 pub(crate) mod bystander;
 mod check;
 mod debts;
+mod disk;
 mod forecast;
 mod king;
 pub(crate) mod lots;
@@ -26,6 +27,7 @@ mod products;
 mod queries;
 mod reduction;
 mod refill;
+mod reserve;
 mod rules;
 mod sizing;
 mod spoilage;
@@ -38,12 +40,15 @@ pub(crate) mod tape;
 mod tests;
 mod window;
 
-#[cfg(any(test, feature = "hooks"))]
-pub use lots::DRAFTS;
+pub use reserve::Reserve;
 pub use rules::Motion;
 pub(crate) use sizing::enough_dealers;
 pub use spoilage::Spoilage;
-pub use state::{Cut, Lot, LotPhase, LotState, LotUse, Preprocessing, Refill, Setbacks, Slice};
+pub use state::{
+    Cut, Lot, LotPhase, LotState, LotUse, Preprocessing, Refill, Setbacks, Slice, StockRoom,
+};
+#[cfg(any(test, feature = "hooks"))]
+pub use {lots::DRAFTS, stock::item_places};
 
 use crate::LotId;
 use serde::{Deserialize, Serialize};

@@ -25,6 +25,28 @@ pub struct Preprocessing {
     pub wants_way: PartySet,
     /// The next attempt's stock, if that is made beside this one's.
     pub refill: Option<Refill>,
+    /// The disk for one stock.
+    pub room: StockRoom,
+    /// Whether a lot that is due does not fit that.
+    pub is_cramped: bool,
+}
+
+/// The bytes within which the ledger keeps its count of a stock.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct StockRoom {
+    /// For the lots that are yet to be used. A cold session's replay may have what they leave.
+    pub for_lots: u64,
+    /// For the checkpoints that are never dropped, and their stock.
+    pub for_replay: u64,
+    /// Whether the first holds the whole stock, used or not.
+    pub holds_all: bool,
+}
+
+impl StockRoom {
+    /// Both.
+    pub fn bytes(self) -> u64 {
+        self.for_lots.saturating_add(self.for_replay)
+    }
 }
 
 impl Preprocessing {
@@ -38,6 +60,8 @@ impl Preprocessing {
             is_narrowed: false,
             wants_way: PartySet::default(),
             refill: None,
+            room: StockRoom::default(),
+            is_cramped: false,
         }
     }
 }
@@ -62,7 +86,9 @@ pub struct Lot {
     pub dealt: Dealt,
     /// With this many dealers it makes all that it is meant to.
     pub enough: usize,
-    /// Each dealer's dealing. Once sealed, exactly those that count.
+    /// Whom each dealer must seed, while it is dealt.
+    pub seeded: BTreeMap<Party, PartySet>,
+    /// Each dealer's dealing. Once sealed, exactly those that count, and none once it is [stripped](Lot::is_stripped).
     pub dealings: BTreeMap<Party, DealingId>,
     /// How far it has come.
     pub state: LotState,
@@ -231,6 +257,16 @@ impl Lot {
     /// Whether none of it is ever used.
     pub fn is_burnt(&self) -> bool {
         matches!(self.state, LotState::Burnt { .. })
+    }
+
+    /// Whether the ledger has forgotten what it was made from. Every party that is not left behind has its items.
+    pub fn is_stripped(&self) -> bool {
+        self.phase() == LotPhase::Decided && self.dealings.is_empty()
+    }
+
+    /// The parties that this dealer must seed.
+    pub fn seeded_by(&self, dealer: Party) -> PartySet {
+        self.seeded.get(&dealer).copied().unwrap_or_default()
     }
 
     /// The lot's slices, from its seal on, unless it is burnt.

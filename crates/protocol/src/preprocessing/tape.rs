@@ -59,7 +59,12 @@ impl Cursors {
             let window_end = self.used.get(*item) + session.window_bytes(limits) / item.bytes() + 1;
             span.start < window_end.max(self.awaited.get(*item))
         };
-        !session.terms.cold || entry.spans.iter().any(is_near)
+        // A cramped ledger may wait for its acks of any lot.
+        let newest = session.online.attempt.checkpoints.last();
+        let is_prompt = newest.is_none_or(|newest| newest.used.bytes() <= self.used.bytes());
+        !session.terms.cold
+            || session.preprocessing.is_cramped && is_prompt
+            || entry.spans.iter().any(is_near)
     }
 }
 

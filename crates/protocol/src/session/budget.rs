@@ -94,9 +94,14 @@ impl Session {
         total([self.charge(committee), self.keeps().map_or(0, Keeps::charge)])
     }
 
-    /// The disk for its stock and its evaluation, and for a refill if it has one.
-    fn run_bytes(&self) -> u64 {
-        self.terms.disk.run.saturating_mul(1 + u64::from(self.preprocessing.refill.is_some()))
+    /// The stocks that it has disk for: its own, and a refill if it has one.
+    pub(crate) fn stocks(&self) -> u64 {
+        1 + u64::from(self.preprocessing.refill.is_some())
+    }
+
+    /// The disk for those and for its evaluation.
+    pub fn run_bytes(&self) -> u64 {
+        self.terms.disk.run.saturating_mul(self.stocks())
     }
 
     /// What it needs beyond its charge to run to its end.

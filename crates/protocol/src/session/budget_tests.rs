@@ -20,8 +20,9 @@ const NEEDS: DiskNeeds = DiskNeeds {
     folds: 0,
     full: 200,
     run: 1000,
-    lent_mib: 0,
-    fragments_beside_lent: 0,
+    opened: 0,
+    lent: 0,
+    beside_lent: 0,
 };
 
 fn offer(bench: &mut Bench, members: Range<Party>, bytes: u64) {

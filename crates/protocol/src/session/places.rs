@@ -11,6 +11,7 @@ use super::nights::NightPhase;
 use crate::{
     Cutoff, Limits, MAX_SESSIONS,
     ledger::{Env, Ledger, Session, SessionPhase},
+    preprocessing::Reserve,
 };
 use std::cmp::Reverse;
 use tidewater_base::{Committee, Roster};
@@ -85,6 +86,7 @@ impl Ledger {
             let is_long = tidewater_algebra::ring::bytes(&session.terms.shared)
                 > limits.long_books.above_bytes;
             session.piece_bytes = is_long.then_some(limits.long_books.piece_bytes);
+            session.preprocessing.room = Reserve::of(committee, limits, &session.terms).room();
             self.approvals.retain(|(terms, _)| terms.name != session.terms.name);
             session.reading = self.count_reads(&session.terms);
             self.list_night(roster, &session);

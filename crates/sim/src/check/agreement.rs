@@ -82,6 +82,9 @@ impl Agreement {
                 Promise::Robustness.breach(format!("commit {index} breaks {rule}"))
             })?;
             self.check_grades()?;
+            let cramped = self.ledger.sessions.values().filter(|it| it.preprocessing.is_cramped);
+            tally.add("commits of cramped nights", cramped.count() as u64);
+            super::disks::within_terms(self.roster.committee(), &self.limits, &self.ledger)?;
             self.snapshots.extend(snapshot.then(|| (index, self.ledger.snapshot())));
         }
         let same = self.commits.get(index as usize - 1) == Some(&digest);

@@ -32,6 +32,8 @@
 //! - Privacy: No lot is on a tape twice, or once it is burnt. No answer to a request changes,
 //!   across restarts and lost disks. Confessions, exposures and repairs are given only with cause.
 //!   No two masked values on the wire are close, as they would be under one mask.
+//! - Disks: The ledger's count of each stock is within the session's terms, and each disk is within
+//!   that count. A party that is given a disk never holds more.
 //! - Quiet: A consortium with nothing to do stops sending within five minutes.
 //! - Robustness: No party panics, no honest one halts, and the ledger keeps its invariants after
 //!   every commit.
@@ -43,6 +45,7 @@
 
 mod agreement;
 mod decisions;
+pub(crate) mod disks;
 mod filers;
 pub(crate) mod kept;
 mod masks;

@@ -261,6 +261,7 @@ impl Draw {
             encrypts: false,
             has_short_books: false,
             borrowed_mib: 0,
+            is_frugal: false,
             victim: starved.iter().next().filter(|_| self.theme == Theme::Ambush || self.one_in(2)),
             weather: self.weather(corrupt),
             plots,

@@ -137,7 +137,11 @@ impl World {
             return Ok(());
         };
         let is_honest = self.scenario.honest().contains(party);
-        let node = &self.nodes[party];
+        let node = &mut self.nodes[party];
+        if let Some(process) = node.process.as_ref().filter(|_| is_honest) {
+            let (ledger, disk) = (process.engine.engine().ledger(), Machine::Engine as usize);
+            node.disk_check.follow(self.scenario.committee, ledger, &mut node.disks[disk])?;
+        }
         if let Some(has) = node.resources.as_ref().and_then(|it| it.disk).filter(|_| is_honest) {
             let disk = &node.disks[Machine::Engine as usize];
             let apart = if node.has_archive_apart {

@@ -208,9 +208,9 @@ fn no_stock_is_given_up_for_a_member_that_the_night_can_do_without() -> Outcome 
     Ok(())
 }
 
-/// So many nights that are all filed for at once, and cut off after ten minutes, on a disk for so many.
-/// It gives the books that party 0 holds meanwhile.
-fn books_held(nights: usize, small: PartySet, disk_for: u64) -> Outcome<usize> {
+/// So many nights that are all filed for at once, and cut off after ten minutes, on a disk for one and so many
+/// quarters of another. It gives the books that party 0 holds meanwhile.
+fn books_held(nights: usize, small: PartySet, quarters: u64) -> Outcome<usize> {
     let sums = Program { lanes: 1200, wide: true, bulky: true, ..SUMS };
     let mut scenario = Scenario::calm(4, 1, &vec![sums; nights]);
     // Books that travel whole complete together, so a seal that is overdue leaves none behind.
@@ -220,7 +220,7 @@ fn books_held(nights: usize, small: PartySet, disk_for: u64) -> Outcome<usize> {
         night.banks.iter_mut().for_each(|bank| bank.cuts_off = seconds(600));
     }
     let needs = needs(&scenario);
-    let disk = least_disk(&scenario, 0) + (disk_for - 1) * (needs.full - needs.empty);
+    let disk = least_disk(&scenario, 0) + quarters * (needs.full - needs.empty) / 4;
     let mut world = on_disks(scenario, small, disk);
     world.run_for(seconds(300))?;
     let books = world.ledger().sessions.values().flat_map(Session::accepted);
@@ -241,7 +241,7 @@ fn books_held(nights: usize, small: PartySet, disk_for: u64) -> Outcome<usize> {
 #[test]
 fn the_books_of_waiting_nights_take_only_the_disk_that_one_night_leaves() -> Outcome {
     for small in [set([0]), everyone(4)] {
-        let held = books_held(12, small, 2)?;
+        let held = books_held(12, small, 4)?;
         assert!(held > 0, "it took none");
     }
     Ok(())
@@ -250,7 +250,7 @@ fn the_books_of_waiting_nights_take_only_the_disk_that_one_night_leaves() -> Out
 #[test]
 fn the_books_of_several_nights_do_not_take_a_disk_to_its_last_byte() -> Outcome {
     for small in [set([0]), everyone(4)] {
-        let held = books_held(16, small, 4)?;
+        let held = books_held(16, small, 7)?;
         assert!(held >= 10, "it took only {held}");
     }
     Ok(())

@@ -38,6 +38,7 @@ mod records;
 mod recovery;
 mod repairs;
 mod reruns;
+mod reserves;
 mod restores;
 mod retries;
 mod screens;

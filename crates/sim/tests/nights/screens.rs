@@ -160,25 +160,12 @@ fn screens_meet_a_correction_filers_readers_a_kept_night_and_old_and_tight_disks
 /// A cold night of long books, which all may correct at once, after 120 s. It is sealed after 300 s.
 fn borrowing_night(borrowed_mib: u32, corrects: bool) -> World {
     let program = Program { lanes: 1200, wide: true, bulky: true, products: true, ..SUMS };
-    let mut scenario = Scenario { borrowed_mib, ..cold(long_night(7, program, 300)) };
+    let mut scenario =
+        Scenario { borrowed_mib, is_frugal: true, ..cold(long_night(7, program, 300)) };
     for bank in scenario.nights[0].banks.iter_mut().filter(|_| corrects) {
         bank.books.push((seconds(120), [&[2], &bank.books[0].1[1..]].concat()));
     }
     World::new(scenario)
-}
-
-#[test]
-fn a_night_that_gives_back_its_least_window_makes_its_stock_after_the_seal() -> Outcome {
-    let mut world = borrowing_night(1, true);
-    for (until, has_stock) in [(110, true), (290, false)] {
-        world.run_for(seconds(until) - world.now())?;
-        let session = world.session(0).unwrap();
-        assert_eq!(session.preprocessing.is_narrowed, !has_stock);
-        assert_eq!(session.online.attempt.tape.is_empty(), !has_stock);
-    }
-    world.finish()?;
-    assert_eq!(tags(&mut world, 0), [2; 7]);
-    Ok(())
 }
 
 /// The most that party 0 holds until the seal of a [`borrowing_night`].
@@ -213,7 +200,11 @@ fn a_borrowed_window_and_corrections_never_fill_the_disk_together() -> Outcome {
 #[test]
 fn a_window_narrows_in_time_on_the_least_disk_while_liars_ack_nothing_and_all_correct() -> Outcome {
     let program = Program { lanes: 1200, wide: true, bulky: true, products: true, ..SUMS };
-    let night = |borrowed_mib| Scenario { borrowed_mib, ..cold(long_night(7, program, 300)) };
+    let night = |borrowed_mib| Scenario {
+        borrowed_mib,
+        is_frugal: true,
+        ..cold(long_night(7, program, 300))
+    };
     let mut bare = night(0);
     bare.nights[0].banks.iter_mut().skip(1).for_each(|bank| bank.books[0].0 = seconds(200));
     let (mut world, mut least_window) = (World::new(bare), 0);

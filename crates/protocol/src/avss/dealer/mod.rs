@@ -223,10 +223,9 @@ impl Dealer {
         let nonce = *cx.fresh("tidewater 1 lot nonce", &lot).expose().first_chunk()?;
         let purpose = posted.map_or(Purpose::Lot { lot, nonce }, |posted| posted.purpose);
         let shape = session.shape(cx.me, purpose);
-        let seeded = posted.map_or_else(
-            || seeding::choose(cx, &shape, PartySet::default(), holdouts),
-            |posted| posted.seeded,
-        );
+        let first = session.preprocessing.lots[&lot].seeded_by(cx.me);
+        let seeded =
+            posted.map_or_else(|| seeding::choose(cx, &shape, first, holdouts), |it| it.seeded);
         let seed = lot_seed(cx.identity, &shape);
         let secrets = lot_secrets(cx.identity, session, purpose, seeded);
         let dealt = dealing::deal(&cx.identity.roster, &shape, seeded, seed, secrets);

@@ -26,10 +26,10 @@ impl Desk {
             }
             Command::Approve(proposal, revision) => {
                 let start = |subject, value| decisions::Command::Start(subject, revision, value);
-                self.approve(cx, proposals, (&proposal, false), start)
+                self.approve(cx, proposals, &proposal, start)
             }
             Command::ApproveByOrder(proposal, read) => {
-                self.approve(cx, proposals, (&proposal, true), |subject, value| match read {
+                self.approve(cx, proposals, &proposal, |subject, value| match read {
                     Some(read) => decisions::Command::Amend(subject, read, value),
                     None => decisions::Command::Start(subject, Revision::BY_ORDER, value),
                 })

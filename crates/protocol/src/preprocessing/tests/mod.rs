@@ -1,6 +1,7 @@
 //! Lots among seven parties, of which two may lie, with no night around them.
 
 mod bystander;
+mod disk;
 mod forecast;
 mod king;
 mod refill;
@@ -46,7 +47,9 @@ impl Bench {
     fn post_dealings(&mut self, dealers: Range<Party>) -> LotId {
         let lot = self.next_lot();
         let purpose = Purpose::Lot { lot, nonce: [0; 16] };
-        let seeded = set(0..self.session().shape(0, purpose).seeded_count(self.committee));
+        let count = self.session().shape(0, purpose).seeded_count(self.committee);
+        let due = self.lot(lot).seeded.values().fold(set([]), |all, some| all | *some);
+        let seeded = due.iter().chain((self.committee.all() - due).iter()).take(count).collect();
         let [header, label] = [Digest::default(); 2];
         assert_eq!(
             self.cast(
