@@ -6,11 +6,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clock import Clock
-from consortium import PATIENCE, Consortium, Node, soon, start
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, soon, start
 from releases import (
+    LAST_OUTSIDER,
     OWN,
     PACKAGED,
     Package,
+    built,
     is_outdated,
     release_of,
     stage,
@@ -91,3 +93,20 @@ def test_a_new_filer_can_repeat_its_book_before_the_switch_and_after(
         consortium.file("night-3", nodes)
         consortium.finish("night-3", nodes)
         assert "counted" in done.result()
+
+
+@pytest.mark.parametrize("floor", ["100", "none"])
+def test_a_filer_of_the_last_release_files_for_a_night_with_screens(
+    consortium: Consortium, floor: str
+) -> None:
+    """It compiles the job itself, and sends nothing unless it comes to the members' plan."""
+    nodes = consortium.found()
+    consortium.binary = str(built(LAST_OUTSIDER))
+    (fund,), register, file = consortium.admit_filers(1, nodes[0])
+    fund.ok("filer", "allow", "--concentrated-above", floor)
+    rows = "".join(f"c{at},g{at},1000.00\n" for at in range(33_000))
+    job = ["--catalogue", consortium.write("long.csv", CATALOGUE + rows), *consortium.currency]
+    job += [*register, "--concentrated-above", floor, "--cold"]
+    assert "only where flags are 1" in nodes[0].ok("approve", "night-1", *job, "--preview")
+    consortium.open("night-1", nodes, job)
+    assert "is accepted" in fund.ok(*file, "--session", "night-1")
