@@ -278,8 +278,7 @@ impl Outcome {
         } else if !self.lost.is_empty() {
             format!(
                 "no member has the long tables of the order for {}. Repeat the `schedule set` that gave \
-                 them, and run this command again while that waits. Or set it again \
-                 with a higher --revision",
+                 them, and then run this command again. Or set it again with a higher --revision",
                 listed(&status.lost_orders)
             )
         } else if !status.lost_orders.is_empty() {
