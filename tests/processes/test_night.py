@@ -362,10 +362,10 @@ def test_a_night_that_an_outage_hid_runs_with_a_new_cutoff(
     everyone(nodes, *order("night", noon), *consortium.clearing)
     clock.set(noon + 600, nodes)
     name, step = utc("night-%F", noon), "the same new `--cutoff`"
-    submit = alder.command("submit", name, consortium.book("300.00"))
+    submit = alder.command("submit", name, consortium.book("300.00"), "--timeout", PATIENCE)
     with subprocess.Popen(submit, stderr=subprocess.PIPE, text=True) as waiting:
         try:
-            assert waiting.stderr and step in waiting.stderr.readline()
+            assert waiting.stderr and any(step in line for line in waiting.stderr)
             assert f"no approval in time for {name}" in birch.ok("status")
             everyone(nodes, "approve", name, "--cutoff", utc("%FT%TZ", noon + 7200), "--yes")
             assert waiting.wait(PATIENCE) == 0

@@ -162,7 +162,11 @@ def test_a_daily_query_that_an_outage_hid_runs_after_the_night_that_it_reads(
     everyone(series.nodes, *order("q", CUTOFF + HOUR, 30, None), *query)
     series.clock.set(CUTOFF + DAY + 2 * HOUR, series.nodes)
     series.until(lambda node: "no approval in time for q-2030-01-02" in node.ok("status"))
-    consortium.file(tomorrow, series.nodes)
+    # Two books open the night, and a query that ran now would be blank.
+    consortium.file(tomorrow, series.nodes[:2])
+    everyone(series.nodes, "token", "new", "marker", "--allow", "read")
+    assert not any(node.session("q-2030-01-02") for node in series.nodes)
+    consortium.file(tomorrow, series.nodes[2:])
     series.alder.ok("watch", "q-2030-01-02", "--until", "open")
     assert None not in {row["net"] for row in rows(series.alder, "q-2030-01-02", "out")}
 

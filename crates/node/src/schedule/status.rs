@@ -72,7 +72,7 @@ impl Standing {
     /// How such a night comes to run, to follow "the night".
     fn way_to_open(&self) -> String {
         let when = match self.for_engine().is_query() {
-            true => "the night that it reads has, if it is the order's last",
+            true => "the night that it reads is sealed, if it is the order's last",
             false => "more banks than can be faulty have submitted a book for it",
         };
         format!("opens late once {when}. Or {BY_HAND}")

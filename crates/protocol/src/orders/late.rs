@@ -4,8 +4,8 @@
 //! nor one bank's token open a night that nobody has work for. A bank says so by calling the night due under a
 //! digest that no terms have, which the ledger stores and draws nothing from.
 //!
-//! A query takes no books. Its order runs the last one that was [missed](super::missed), once the nights that it reads
-//! have opened.
+//! A query takes no books. Its order runs the last one that was [missed](super::missed), once the newest night that
+//! it reads is sealed.
 
 use super::{order::StandingOrder, view::OrderView};
 use crate::{

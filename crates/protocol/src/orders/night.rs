@@ -6,6 +6,7 @@ use super::{
     due::is_owed,
     late::is_wanted,
     memo::{Memo, Stop},
+    names::NightName,
     newest::scheduled,
     order::StandingOrder,
     reads::bind_nights,
@@ -208,17 +209,17 @@ impl DueSession {
                 && approved.is_some_and(|own| support(own) < committee.quorum())
         });
         // The outage that has hidden a query may have hidden its night too. Without that it would be blank.
-        let was_missed = |night: &String| {
-            status.series.decisions.missed_at(night, committee.t()).is_some()
-                && !status.names.contains(night)
+        let takes_books = |night: &String| match status.session(night) {
+            Some(session) => matches!(session.phase, Phase::Approving | Phase::Open),
+            None => NightName::of(night).date.is_some() && !status.names.contains(night),
         };
         if approved.is_none()
             && support(wanted.digest) <= committee.t()
-            && was_missed(&name)
-            && let Some((other, _)) = wanted.nights.last().filter(|read| was_missed(&read.0))
+            && status.series.decisions.missed_at(&name, committee.t()).is_some()
+            && let Some((other, _)) = wanted.nights.last().filter(|read| takes_books(&read.0))
             && self.order.is_query()
         {
-            return Ok(Remark::note(format!("it waits for {other} to open, which it reads")));
+            return Ok(Remark::note(format!("it waits for {other} to be sealed, which it reads")));
         }
         // An approval that has given the awaited night its place has had its wait.
         let has_place = |night: &String| {
