@@ -8,9 +8,6 @@ pub(crate) const PACKET_OVERHEAD: usize = 48;
 /// Unused time that may be made up for, so that a late wake-up loses no rate.
 const CATCH_UP: Duration = Duration::from_millis(8);
 
-/// Sending for this long without a rest shows on a path that carries much less.
-pub(crate) const SUSTAINED: Duration = Duration::from_millis(20);
-
 /// Converts Mbit/s to bytes a second.
 pub(crate) fn bytes_per_second(mbit_s: u32) -> f64 {
     f64::from(mbit_s) * 125_000.0
@@ -58,9 +55,9 @@ impl Pacer {
         Self { rate, free_at: now, spent: Spent::default(), backlog: false, busy_since: now }
     }
 
-    /// Whether its whole rate had been in use for a while at the last payment, which was at `now`.
-    pub fn is_sustained(&self, now: Instant) -> bool {
-        now - self.busy_since >= SUSTAINED
+    /// For how long its whole rate has been in use, once all is paid for.
+    pub fn spell(&self) -> Duration {
+        self.free_at - self.busy_since
     }
 
     pub fn pay(&mut self, now: Instant, bytes: usize) {
@@ -68,7 +65,7 @@ impl Pacer {
         let start = self.free_at.max(now.checked_sub(CATCH_UP).unwrap_or(now));
         let waited = start - self.free_at;
         if !waited.is_zero() {
-            self.busy_since = now;
+            self.busy_since = start;
         }
         let cost = bytes as f64 / self.rate;
         self.spent.bytes += bytes as f64;

@@ -154,7 +154,7 @@ mod tests {
                 at: now,
                 is_data: true,
                 is_open: false,
-                is_sustained: false,
+                spell: Duration::ZERO,
                 link,
                 node,
             });

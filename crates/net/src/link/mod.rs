@@ -312,6 +312,7 @@ impl Link {
             Way::Tunnel(..) => gauge.take(now, report, rtt, &wire.socket.lateness).and(None),
         };
         self.flow.ballot.proven_at = self.flow.gauge.proven_at;
+        self.flow.ballot.kept_back = self.flow.gauge.kept_back();
         if let Some(heard) = sample {
             let sample = heard.of_the_rate();
             if sample.is_heavy_loss() {
@@ -400,7 +401,7 @@ mod tests {
             at,
             is_data: true,
             is_open: false,
-            is_sustained: false,
+            spell: Duration::ZERO,
             link,
             node,
         });

@@ -96,16 +96,8 @@ impl Link {
             let link = [spent, self.flow.pacer.spent];
             let node = [node_spent, wire.budget.spent];
             let is_open = self.framing.parity.is_open();
-            let is_sustained = self.flow.pacer.is_sustained(now) || wire.budget.is_sustained(now);
-            self.flow.gauge.sent(Burst {
-                end,
-                at: now,
-                is_data,
-                is_open,
-                is_sustained,
-                link,
-                node,
-            });
+            let spell = self.flow.pacer.spell().max(wire.budget.spell());
+            self.flow.gauge.sent(Burst { end, at: now, is_data, is_open, spell, link, node });
             if !self.is_tunnelled() {
                 self.flow.ballot.sent(end.wrapping_sub(first));
             }

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     lateness::Lateness,
-    pacer::{SUSTAINED, Spent},
+    pacer::Spent,
     parity::{LossRuns, MAX_DISORDER, Sightings},
 };
 use std::{
@@ -33,6 +33,8 @@ const OUTAGE: Duration = Duration::from_millis(1250);
 const TRIED: Duration = Duration::from_secs(60);
 /// A node that spends less than this share of the time on sending is idle.
 const IDLE: f64 = 0.5;
+/// The frames after a gap are judged by themselves if they took this long to send.
+const SHORTEST_RESPITE: Duration = Duration::from_millis(20);
 /// A peer that never reports gets no longer a record.
 const MAX_BURSTS: usize = 4096;
 
@@ -45,8 +47,8 @@ pub(crate) struct Burst {
     pub is_data: bool,
     /// No parity left with them, so the next source is the link's next frame.
     pub is_open: bool,
-    /// The link or the node had been sending at its whole rate for a while.
-    pub is_sustained: bool,
+    /// For how long the link or the node had been sending at its whole rate.
+    pub spell: Duration,
     /// The link's and the node's pacers, before and after.
     pub link: [Spent; 2],
     pub node: [Spent; 2],
@@ -174,6 +176,11 @@ impl Gauge {
     /// Notes that the node's other links have met a stall.
     pub fn expect_stalls(&mut self, now: Instant) {
         self.stalls.expect(now);
+    }
+
+    /// The sources whose fate is kept back, since it may be a stall's doing.
+    pub fn kept_back(&self) -> u32 {
+        self.stalls.kept_back()
     }
 
     /// Lets no earlier transfer vouch for the path, since it will now be sent to much faster.
@@ -316,7 +323,7 @@ impl Gauge {
         if let [Some(from), Some(to)] = sent
             && after(resumed, self.stretched.end) > 0
             && after(self.reached, resumed) >= WORTH_REPORTING / 2
-            && to.at - from.at >= SUSTAINED
+            && to.at - from.at >= SHORTEST_RESPITE
         {
             self.end_stretch(now, report.seen_to_gap, delay);
         }
@@ -334,14 +341,13 @@ impl Gauge {
         let queue = delay.map_or(sample.queue, |delay| self.delay.above_least(delay));
         let places = self.place_of(first)..=self.place_of(seen.end.wrapping_sub(1));
         let data = || self.bursts.range(places.clone()).filter(|burst| burst.is_data);
-        let &Burst { at, is_sustained, .. } =
-            data().next_back().unwrap_or(&self.bursts[*places.end()]);
+        let &Burst { at, spell, .. } = data().next_back().unwrap_or(&self.bursts[*places.end()]);
         let stretch = Stretch {
             sample: Sample { queue, ..sample },
             bursts: data().count(),
             gaps: after(seen.gaps, before.gaps),
             sent_at: at,
-            is_sustained,
+            spell,
         };
         self.proven_at = stretch.is_proof().then_some(at).or(self.proven_at);
         self.stalls.hear(now, stretch);
@@ -420,7 +426,7 @@ mod tests {
                 at: start,
                 is_open: false,
                 is_data: false,
-                is_sustained: false,
+                spell: Duration::ZERO,
                 link,
                 node,
             });

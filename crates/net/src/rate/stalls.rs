@@ -48,6 +48,11 @@ impl Stalls {
         self.suspect.filter(|_| !self.has_lost_patience()).map(|stretch| stretch.sent_at)
     }
 
+    /// The frames of the samples that are kept back.
+    pub fn kept_back(&self) -> u32 {
+        self.kept_back.map_or(0, |sample| sample.frames)
+    }
+
     pub fn is_patient(&self) -> bool {
         self.patience > 0 && self.troubled <= self.patience
     }
@@ -91,7 +96,7 @@ impl Stalls {
     /// stalls took.
     pub fn sift(&mut self, mut sample: Sample) -> Option<Sample> {
         if !sample.is_data && self.is_patient() {
-            return Some(Sample { lost: 0, ..sample });
+            sample.lost = 0;
         }
         if let Some(earlier) = self.kept_back.take() {
             sample.first = earlier.first;

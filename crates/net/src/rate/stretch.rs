@@ -1,8 +1,10 @@
 //! What the pattern of a few frames' fates says of a path: that it carries their pace, stood still, or is full.
 
 use super::tally::{SOME_QUEUE, STANDING_QUEUE, Sample};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+/// Sending for this long without a rest shows on a path that carries much less.
+const PROOF_SPELL: Duration = Duration::from_millis(28);
 /// So many bursts in a row seldom slip through a full bottleneck.
 const PROOF_BURSTS: usize = 3;
 /// A stall takes whole bursts, at least so many in a row. A full bottleneck takes the tail of one after another.
@@ -24,9 +26,9 @@ pub(super) struct Stretch {
     /// The bursts of a transfer among them, and the runs of missing ones.
     pub bursts: usize,
     pub gaps: u32,
-    /// When the last of those bursts left, and whether it was [sustained](super::Burst::is_sustained).
+    /// When the last of those bursts left, and its [spell](super::Burst::spell).
     pub sent_at: Instant,
-    pub is_sustained: bool,
+    pub spell: Duration,
 }
 
 impl Stretch {
@@ -36,13 +38,17 @@ impl Stretch {
 
     /// Whether it shows that the path carries its pace.
     pub fn is_proof(&self) -> bool {
-        self.is_clear() && self.is_sustained && self.bursts >= PROOF_BURSTS
+        self.has_carried(PROOF_SPELL, PROOF_BURSTS)
+    }
+
+    fn has_carried(&self, spell: Duration, bursts: usize) -> bool {
+        self.is_clear() && self.spell >= spell && self.bursts >= bursts
     }
 
     /// Whether it was held up and lost nothing, or lost much at once and left no queue behind.
     pub fn is_like_a_stall(&self) -> bool {
         if self.sample.queue > SOME_QUEUE {
-            self.sample.queue > STANDING_QUEUE && !self.sample.has_unusual_loss()
+            self.bursts > 0 && self.sample.queue > STANDING_QUEUE && !self.sample.has_unusual_loss()
         } else {
             self.sample.is_heavy_loss() && self.has_long_gaps()
         }
@@ -53,10 +59,13 @@ impl Stretch {
         self.sample.has_unusual_loss() && self.gaps >= MANY_GAPS && !self.has_long_gaps()
     }
 
-    /// Whether it proves a pace that a path as narrow as the `troubled` stretch suggests would not carry.
+    /// Whether it has carried what a path as narrow as the `troubled` stretch suggests would not. If that was a
+    /// short transfer, another as long will do.
     pub fn gainsays(&self, troubled: &Self) -> bool {
-        let share = (MARGIN * (1.0 - troubled.lost_share())).clamp(LEAST_PACE, MOST_PACE);
-        self.is_proof()
+        let kept_up = troubled.spell.div_duration_f64(troubled.spell + troubled.sample.queue);
+        let delivered = kept_up * (1.0 - troubled.lost_share());
+        let share = (MARGIN * delivered).clamp(LEAST_PACE, MOST_PACE);
+        self.has_carried(troubled.spell.min(PROOF_SPELL), troubled.bursts.min(PROOF_BURSTS))
             && self.sample.link_pace >= share * troubled.sample.link_pace
             && self.sample.node_pace >= share * troubled.sample.node_pace
     }

@@ -103,6 +103,8 @@ pub(crate) struct UplinkBallot {
     cause: Option<Cause>,
     /// When the last frames left that proved their pace.
     pub proven_at: Option<Instant>,
+    /// The frames that were reported on, but may have met a stall.
+    pub kept_back: u32,
 }
 
 impl UplinkBallot {
@@ -156,7 +158,7 @@ impl UplinkBallot {
         if let Assessment::Congested(share) = assessment {
             self.congested += frames;
             // Small messages are too far apart to show when they were lost.
-            if sample.is_data || sample.has_queue() {
+            if sample.is_data {
                 self.cause = Some(sample.stalled_at.map_or(Cause::Bottleneck, Cause::Stall));
             }
             // If the uplink is at fault, every link loses this share of all that the node sends.
@@ -182,7 +184,7 @@ struct BallotCount {
     timed: Option<f64>,
     /// The queue on each troubled link, longest first. The congested links are among them.
     queues: Vec<Duration>,
-    /// Whether over half of the frames that were sent were found so.
+    /// Whether over half of the frames that were sent were found so. Those kept back do not count against a rise.
     mostly_clear: bool,
     mostly_troubled: bool,
     mostly_congested: bool,
@@ -228,7 +230,8 @@ impl BallotCount {
             estimates,
             timed: timed.get(t).copied(),
             queues,
-            mostly_clear: clear > half,
+            mostly_clear: clear
+                > half - frames(|ballot| ballot.sent.min(ballot.kept_back.into())) / 2.0,
             mostly_troubled: frames(|ballot| ballot.troubled) > half,
             mostly_congested: frames(|ballot| ballot.congested) > half,
         }
@@ -259,7 +262,7 @@ impl BallotCount {
 
     /// Whether what calls for a deep cut of this budget was a stall.
     fn is_stall(&self, budget: f64) -> bool {
-        let estimate = self.honest_estimate().and(self.median_estimate());
+        let estimate = self.median_estimate().filter(|_| self.is_certain());
         self.has_come_clear
             && self.timed.is_none()
             && estimate.is_some_and(|it| it < DEEP_CUT * budget)

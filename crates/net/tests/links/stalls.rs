@@ -35,6 +35,8 @@ enum Load {
     Bulk,
     /// Urgent messages of so many bytes, and the next once two thirds have arrived.
     Rounds(usize),
+    /// So many bytes four times a second, as from an engine that cannot fill the uplink.
+    Pieces(usize),
     /// Nothing, while every peer sends it bulk.
     Gather,
 }
@@ -119,7 +121,7 @@ impl Star {
         let mut rates =
             Rates { arrived: vec![0.0; n], sent: 0.0, budget: 0.0, allowed: vec![0.0; n] };
         let message = pattern(50_000);
-        let lane = if let Load::Bulk = load { Lane::Bulk } else { Lane::Prompt };
+        let lane = if let Load::Rounds(_) = load { Lane::Prompt } else { Lane::Bulk };
         let (mut rounds, mut received) = (0, vec![0; n]);
         for step in 0..steps {
             let hub = &self.nodes[0];
@@ -133,7 +135,8 @@ impl Star {
                 let wanted = match load {
                     Load::Bulk => 20usize.saturating_sub(hub.network.backlog(to) / message.len()),
                     Load::Rounds(len) if is_round_over => len / message.len(),
-                    Load::Rounds(_) | Load::Gather => 0,
+                    Load::Pieces(len) if step % 25 == 0 => len / message.len(),
+                    Load::Rounds(_) | Load::Pieces(_) | Load::Gather => 0,
                 };
                 (0..wanted).for_each(|_| hub.send(to, lane, message.clone()));
                 let spoke = &self.nodes[to];
@@ -201,18 +204,26 @@ fn a_host_keeps_its_budget_among_a_hundred_where_a_stall_swallows_whole_stints()
 }
 
 #[test]
+fn a_host_that_sends_only_short_pieces_regains_its_budget() {
+    let mut star = Star::new(25, 1000, wan(100, 1.0));
+    star.stall(0..1, Stall::Held);
+    star.run(Load::Pieces(100_000), 15);
+    assert!((0..12).any(|_| star.run(Load::Pieces(100_000), 5).budget > 700.0));
+}
+
+#[test]
 fn a_peer_that_stalls_still_gets_its_share() {
     let has_its_share = |rates: &Rates| rates.arrived[1] > 0.3 * rates.arrived[6];
     assert!(holds_beside_stalls(7, 1..2, Stall::Lost, has_its_share));
 }
 
 #[test]
-fn stalls_of_an_idle_host_cut_no_rate() {
+fn stalls_of_an_idle_host_leave_its_budget_alone() {
     let mut star = Star::new(7, CEILING, wan(100, 1.0));
     star.stall(0..1, Stall::Lost);
     star.run(Load::Rounds(0), 20);
     let rates = star.run(Load::Rounds(0), 5);
-    assert!(rates.budget > 150.0, "{} {:?}", rates.budget, rates.allowed);
+    assert!(rates.budget > 150.0, "{} Mbit/s", rates.budget);
 }
 
 #[test]
@@ -237,7 +248,7 @@ fn an_uplink_that_narrows_is_found_although_its_host_has_stalled() {
 /// | `line=`, `in=`, `down=` | The Mbit/s of the hub's uplink, its downlink, and those peers' downlinks |
 /// | `queue=`, `delay=` | The milliseconds of their queues, and the hub's delay |
 /// | `narrows`, `widens` | The hub's line holds only from the start on, or only until then |
-/// | `rounds=`, `gather` | The [`Load`], in kB |
+/// | `rounds=`, `pieces=`, `gather` | The [`Load`], in kB |
 #[test]
 #[ignore = "a benchmark"]
 fn survey() {
@@ -254,10 +265,12 @@ fn survey() {
         queue: number("queue=").map(|ms| MS * ms),
         ..plain
     };
-    let load = number("rounds=")
-        .map_or(if has("gather") { Load::Gather } else { Load::Bulk }, |kb| {
-            Load::Rounds(1000 * kb as usize)
-        });
+    let load = match (number("rounds="), number("pieces=")) {
+        (Some(kb), _) => Load::Rounds(1000 * kb as usize),
+        (_, Some(kb)) => Load::Pieces(1000 * kb as usize),
+        _ if has("gather") => Load::Gather,
+        _ => Load::Bulk,
+    };
     let mut star =
         Star::new(n, mbit_s, if has("narrows") || has("widens") { plain } else { narrow });
     if has("narrows") {
