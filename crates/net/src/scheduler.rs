@@ -305,8 +305,8 @@ impl Scheduler {
                 let due = now + free_at.saturating_duration_since(now + lead);
                 wake = Some(wake.map_or(due, |wake: Instant| wake.min(due)));
                 if strained {
-                    if let Turn::Lane(lane) = turn {
-                        self.uplink.strain(now, sent_in_class, lane.is_urgent());
+                    if let Turn::Lane(_) = turn {
+                        self.uplink.strain(sent_in_class);
                     }
                     break;
                 }

@@ -81,7 +81,7 @@ impl Model {
             self.serials[peer] += frames;
             self.sent = until;
         }
-        self.uplink.strain(self.now, bytes as usize, false);
+        self.uplink.strain(bytes as usize);
         self.in_flight.push(samples);
     }
 
@@ -229,7 +229,7 @@ fn after_delay(model: &mut Model, delay_ms: u64) -> Option<BudgetChange> {
     let mut ballot = UplinkBallot::default();
     ballot.sent(sample.frames);
     ballot.hear(model.now, &sample);
-    model.uplink.strain(model.now, model.uplink.budget as usize, false);
+    model.uplink.strain(model.uplink.budget as usize);
     model.uplink.review(model.now, T, &[&ballot; PEERS])
 }
 
@@ -277,7 +277,7 @@ fn after(model: &mut Model, links: usize, samples: &[Sample]) -> Option<BudgetCh
         ballot.sent(sample.frames);
         ballot.hear(model.now, &Sample { node_pace: model.uplink.budget, ..*sample });
     }
-    model.uplink.strain(model.now, 2 * model.uplink.budget as usize, false);
+    model.uplink.strain(2 * model.uplink.budget as usize);
     model.uplink.review(model.now, T, &vec![&ballot; links])
 }
 

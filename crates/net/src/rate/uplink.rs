@@ -47,8 +47,6 @@ const LONGEST_REST: Duration = Duration::from_secs(32);
 /// A rise is proven once it could have filled a queue of this many seconds, and after no less.
 const PROOF: f64 = 0.1;
 const SHORTEST_PROOF: f64 = 0.25;
-/// For this long after a failed trial, no round of computation is risked on another.
-const CAUTION: Duration = Duration::from_secs(60);
 /// A receiver that lags is taken to have overflowed if it lost more than one in this many frames.
 const OVERFLOW: u32 = 20;
 /// A link's word holds for this long.
@@ -316,7 +314,6 @@ pub(crate) struct Uplink {
     delivered: f64,
     rest: Duration,
     next_trial: Instant,
-    failed_at: Option<Instant>,
     /// The seconds for which this budget has held data back.
     strained: f64,
     /// The queue that t+1 links saw at the last change, if that was a cut for a long delay alone.
@@ -341,7 +338,6 @@ impl Uplink {
             delivered: f64::INFINITY,
             rest: SHORTEST_REST,
             next_trial: now,
-            failed_at: None,
             strained: 0.0,
             drained: None,
             drains: 0,
@@ -361,10 +357,8 @@ impl Uplink {
     }
 
     /// Notes bytes that were sent while the budget held others back.
-    pub fn strain(&mut self, now: Instant, bytes: usize, urgent: bool) {
-        if !urgent || self.failed_at.is_none_or(|at| now - at > CAUTION) {
-            self.strained += bytes as f64 / self.budget;
-        }
+    pub fn strain(&mut self, bytes: usize) {
+        self.strained += bytes as f64 / self.budget;
     }
 
     /// Moves the budget by the ballots of a roster with up to `t` liars.
@@ -455,14 +449,12 @@ impl Uplink {
             self.delivered = self.delivered.min(self.budget);
             self.step = FIRST_STEP;
             self.next_trial = now + self.rest;
-            self.failed_at = Some(now);
             self.rest = (2 * self.rest).min(LONGEST_REST);
         } else if budget < DEEP_CUT * self.budget {
             // A deep cut is a poor estimate.
             self.search(now);
         } else if self.step == FIRST_STEP {
             // Otherwise a search is about to begin, and this queue is left from before its cut.
-            self.failed_at = Some(now);
             self.next_trial = self.next_trial.max(now + SHORTEST_REST);
         }
         self.budget = budget;
@@ -474,7 +466,6 @@ impl Uplink {
         self.step = 2.0 * FIRST_STEP;
         self.rest = SHORTEST_REST;
         self.next_trial = now;
-        self.failed_at = None;
     }
 
     fn is_proven(&self, now: Instant) -> bool {
@@ -491,7 +482,6 @@ impl Uplink {
         if on_trial.is_some() {
             self.step = (2.0 * self.step).min(LARGEST_STEP);
             self.rest = (self.rest / 2).max(SHORTEST_REST);
-            self.failed_at = None;
         }
         if self.budget == self.ceiling {
             (self.minimum, self.step) = (self.ceiling, FIRST_STEP);

@@ -238,6 +238,17 @@ fn an_uplink_that_narrows_is_found_although_its_host_has_stalled() {
     assert!(rates.sent < 30.0, "{} Mbit/s are sent", rates.sent);
 }
 
+#[test]
+fn a_budget_that_has_sunk_recovers_on_urgent_rounds_alone() {
+    let mut star = Star::new(7, CEILING, wan(100, 1.0));
+    let rounds = Load::Rounds(3_000_000);
+    star.set_path(0, Conditions { mbit_s: Some(20), ..wan(100, 1.0) });
+    star.run(rounds, 10);
+    assert!(star.run(rounds, 2).budget < 50.0);
+    star.set_path(0, wan(100, 1.0));
+    assert!((0..10).any(|_| star.run(rounds, 5).budget > 60.0));
+}
+
 /// Prints the hub's budget every five seconds, and what arrives, in the case that `CASE` describes.
 ///
 /// That begins with the members and their `mbit_s`, as in `100 200 Lost`. Any of these may follow.
