@@ -60,6 +60,12 @@ impl Pacer {
         self.free_at - self.busy_since
     }
 
+    /// Lets nothing go before this time.
+    pub fn pause(&mut self, until: Instant) {
+        self.free_at = self.free_at.max(until);
+        self.busy_since = self.free_at;
+    }
+
     pub fn pay(&mut self, now: Instant, bytes: usize) {
         // The bytes start where the last ones ended, unless that was too long ago to make up for.
         let start = self.free_at.max(now.checked_sub(CATCH_UP).unwrap_or(now));

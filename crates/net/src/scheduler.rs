@@ -213,7 +213,7 @@ impl Scheduler {
             tracing::debug!(?change, mbit_s = mbit_s(self.uplink.budget), "uplink");
             wire.budget.rate = self.uplink.budget;
             if let BudgetChange::Fell { pause, .. } | BudgetChange::Rerouted { pause } = change {
-                wire.budget.free_at = wire.budget.free_at.max(now + pause);
+                wire.budget.pause(now + pause);
                 self.sounding.fell(now);
             }
             for id in links.find(|_| true) {

@@ -154,7 +154,7 @@ mod tests {
                 at: now,
                 is_data: true,
                 is_open: false,
-                spell: Duration::ZERO,
+                spells: Default::default(),
                 link,
                 node,
             });

@@ -311,7 +311,7 @@ impl Link {
             // TCP's stalls look like a full queue, and would take the link's cap and the node's budget down.
             Way::Tunnel(..) => gauge.take(now, report, rtt, &wire.socket.lateness).and(None),
         };
-        self.flow.ballot.proven_at = self.flow.gauge.proven_at;
+        self.flow.ballot.proof = self.flow.gauge.proof;
         self.flow.ballot.kept_back = self.flow.gauge.kept_back();
         if let Some(heard) = sample {
             let sample = heard.of_the_rate();
@@ -401,7 +401,7 @@ mod tests {
             at,
             is_data: true,
             is_open: false,
-            spell: Duration::ZERO,
+            spells: Default::default(),
             link,
             node,
         });

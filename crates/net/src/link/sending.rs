@@ -96,8 +96,8 @@ impl Link {
             let link = [spent, self.flow.pacer.spent];
             let node = [node_spent, wire.budget.spent];
             let is_open = self.framing.parity.is_open();
-            let spell = self.flow.pacer.spell().max(wire.budget.spell());
-            self.flow.gauge.sent(Burst { end, at: now, is_data, is_open, spell, link, node });
+            let spells = [self.flow.pacer.spell(), wire.budget.spell()];
+            self.flow.gauge.sent(Burst { end, at: now, is_data, is_open, spells, link, node });
             if !self.is_tunnelled() {
                 self.flow.ballot.sent(end.wrapping_sub(first));
             }

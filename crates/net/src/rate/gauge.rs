@@ -6,7 +6,7 @@ use super::{
     runs::Runs,
     serial::after,
     stalls::Stalls,
-    stretch::Stretch,
+    stretch::{Proof, Stretch},
     tally::{SOME_QUEUE, STANDING_QUEUE, Sample},
     train::Train,
 };
@@ -47,8 +47,8 @@ pub(crate) struct Burst {
     pub is_data: bool,
     /// No parity left with them, so the next source is the link's next frame.
     pub is_open: bool,
-    /// For how long the link or the node had been sending at its whole rate.
-    pub spell: Duration,
+    /// For how long the link and the node had been sending at their whole rates.
+    pub spells: [Duration; 2],
     /// The link's and the node's pacers, before and after.
     pub link: [Spent; 2],
     pub node: [Spent; 2],
@@ -99,8 +99,7 @@ pub(crate) struct Gauge {
     stalls: Stalls,
     /// What the peer had seen by the end of the last [`Stretch`].
     stretched: Sightings,
-    /// When the last frames left that proved their pace.
-    pub proven_at: Option<Instant>,
+    pub proof: Option<Proof>,
 }
 
 impl Gauge {
@@ -120,7 +119,7 @@ impl Gauge {
             runs: Runs::default(),
             stalls: Stalls::default(),
             stretched: Sightings::default(),
-            proven_at: None,
+            proof: None,
             may_excuse: true,
             tried_at: None,
         }
@@ -341,15 +340,15 @@ impl Gauge {
         let queue = delay.map_or(sample.queue, |delay| self.delay.above_least(delay));
         let places = self.place_of(first)..=self.place_of(seen.end.wrapping_sub(1));
         let data = || self.bursts.range(places.clone()).filter(|burst| burst.is_data);
-        let &Burst { at, spell, .. } = data().next_back().unwrap_or(&self.bursts[*places.end()]);
+        let &Burst { at, spells, .. } = data().next_back().unwrap_or(&self.bursts[*places.end()]);
         let stretch = Stretch {
             sample: Sample { queue, ..sample },
             bursts: data().count(),
             gaps: after(seen.gaps, before.gaps),
             sent_at: at,
-            spell,
+            spells,
         };
-        self.proven_at = stretch.is_proof().then_some(at).or(self.proven_at);
+        self.proof = stretch.proof().or(self.proof);
         self.stalls.hear(now, stretch);
     }
 
@@ -426,7 +425,7 @@ mod tests {
                 at: start,
                 is_open: false,
                 is_data: false,
-                spell: Duration::ZERO,
+                spells: Default::default(),
                 link,
                 node,
             });

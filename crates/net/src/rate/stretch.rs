@@ -26,9 +26,16 @@ pub(super) struct Stretch {
     /// The bursts of a transfer among them, and the runs of missing ones.
     pub bursts: usize,
     pub gaps: u32,
-    /// When the last of those bursts left, and its [spell](super::Burst::spell).
+    /// When the last of those bursts left, and its [spells](super::Burst::spells).
     pub sent_at: Instant,
-    pub spell: Duration,
+    pub spells: [Duration; 2],
+}
+
+/// Shows that the uplink has carried so many bytes a second at this time.
+#[derive(Clone, Copy)]
+pub(crate) struct Proof {
+    pub(super) sent_at: Instant,
+    pub(super) pace: f64,
 }
 
 impl Stretch {
@@ -36,13 +43,10 @@ impl Stretch {
         !self.sample.has_unusual_loss() && self.sample.queue <= SOME_QUEUE
     }
 
-    /// Whether it shows that the path carries its pace.
-    pub fn is_proof(&self) -> bool {
-        self.has_carried(PROOF_SPELL, PROOF_BURSTS)
-    }
-
-    fn has_carried(&self, spell: Duration, bursts: usize) -> bool {
-        self.is_clear() && self.spell >= spell && self.bursts >= bursts
+    pub fn proof(&self) -> Option<Proof> {
+        let [_, node_spell] = self.spells;
+        (self.is_clear() && node_spell >= PROOF_SPELL && self.bursts >= PROOF_BURSTS)
+            .then_some(Proof { sent_at: self.sent_at, pace: self.sample.node_pace })
     }
 
     /// Whether it was held up and lost nothing, or lost much at once and left no queue behind.
@@ -62,12 +66,19 @@ impl Stretch {
     /// Whether it has carried what a path as narrow as the `troubled` stretch suggests would not. If that was a
     /// short transfer, another as long will do.
     pub fn gainsays(&self, troubled: &Self) -> bool {
-        let kept_up = troubled.spell.div_duration_f64(troubled.spell + troubled.sample.queue);
+        let spell = troubled.spell();
+        let kept_up = spell.div_duration_f64(spell + troubled.sample.queue);
         let delivered = kept_up * (1.0 - troubled.lost_share());
         let share = (MARGIN * delivered).clamp(LEAST_PACE, MOST_PACE);
-        self.has_carried(troubled.spell.min(PROOF_SPELL), troubled.bursts.min(PROOF_BURSTS))
+        self.is_clear()
+            && self.spell() >= spell.min(PROOF_SPELL)
+            && self.bursts >= troubled.bursts.min(PROOF_BURSTS)
             && self.sample.link_pace >= share * troubled.sample.link_pace
             && self.sample.node_pace >= share * troubled.sample.node_pace
+    }
+
+    fn spell(&self) -> Duration {
+        self.spells[0].max(self.spells[1])
     }
 
     fn lost_share(&self) -> f64 {

@@ -8,6 +8,7 @@
 
 use super::{
     report::WORTH_REPORTING,
+    stretch::Proof,
     tally::{Assessment, LossTally, Sample},
 };
 use std::{
@@ -99,8 +100,7 @@ pub(crate) struct UplinkBallot {
     steady_from: u32,
     /// What the last congestion was like, unless only small messages have shown any.
     cause: Option<Cause>,
-    /// When the last frames left that proved their pace.
-    pub proven_at: Option<Instant>,
+    pub proof: Option<Proof>,
     /// The frames that were reported on, but may have met a stall.
     pub kept_back: u32,
 }
@@ -191,7 +191,7 @@ struct BallotCount {
 }
 
 impl BallotCount {
-    fn of(now: Instant, t: usize, ballots: &[&UplinkBallot]) -> Self {
+    fn of(now: Instant, t: usize, budget: f64, ballots: &[&UplinkBallot]) -> Self {
         let frames =
             |of: fn(&UplinkBallot) -> f64| ballots.iter().map(|ballot| of(ballot)).sum::<f64>();
         let half = frames(|ballot| ballot.sent) / 2.0;
@@ -217,7 +217,9 @@ impl BallotCount {
         timed.sort_by(f64::total_cmp);
         queues.sort_by_key(|&queue| Reverse(queue));
         causes.sort();
-        let proofs_since = |at| ballots.iter().filter(|it| it.proven_at > Some(at)).count();
+        let proofs =
+            ballots.iter().filter_map(|it| it.proof).filter(|it| it.pace > DEEP_CUT * budget);
+        let proofs_since = |at| proofs.filter(|proof| proof.sent_at > at).count();
         let has_come_clear = match causes.get(causes.len() / 2) {
             Some(&Cause::Stall(at)) => CONGESTED_PER_PROOF * proofs_since(at) >= causes.len(),
             Some(Cause::Bottleneck) | None => false,
@@ -368,7 +370,7 @@ impl Uplink {
         t: usize,
         ballots: &[&UplinkBallot],
     ) -> Option<BudgetChange> {
-        let count = BallotCount::of(now, t, ballots);
+        let count = BallotCount::of(now, t, self.budget, ballots);
         if count.is_stall(self.budget) {
             return Some(BudgetChange::Stalled);
         }
