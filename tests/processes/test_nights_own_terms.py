@@ -125,6 +125,19 @@ def test_a_query_reads_no_older_night_in_place_of_one_that_was_missed_under_anot
     assert nets == {None}
 
 
+def test_a_missed_night_whose_day_becomes_a_holiday_loses_its_place(series: Series) -> None:
+    series.order(*series.consortium.clearing, *KEEPING)
+    run_night(series, 0, series.nodes)
+    series.clock.set(CUTOFF + DAY + 1800, series.nodes)
+    everyone(series.nodes, "schedule", "holidays", "n", "--add", "2030-01-02")
+    # Each bank takes its word back first. The second of these is confirmed behind all those.
+    for marker in "first", "second":
+        everyone(series.nodes, "token", "new", marker, "--allow", "read")
+    query = [*program(series.consortium, LAST), "--read-last", 1, "--of", "n", "--yes"]
+    everyone(series.nodes, "approve", "q", *query)
+    assert None not in {row["net"] for row in rows(series.alder, "q", "out")}
+
+
 @pytest.mark.parametrize("fault", ["cleared", "restored", "down"])
 def test_banks_with_different_pasts_agree_on_a_night_that_was_missed(
     series: Series, fault: str

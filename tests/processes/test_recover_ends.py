@@ -5,7 +5,7 @@ import time
 import pytest
 from clock import Clock
 from codes import OUTDATED, REFUSED, UNAVAILABLE
-from consortium import PATIENCE, Consortium, Done, Node, each, order, soon, start
+from consortium import LAYOUT, PATIENCE, Consortium, Done, Node, each, order, soon, start
 from relay import relayed
 from releases import NEXT, OWN, Package, stage, switch_to, wait
 from steps import DAY, HOUR, running
@@ -14,6 +14,8 @@ from test_records import long_job
 from test_recovery import key_of, positions, wipe
 from test_staging_faults import back_up, restore
 from test_staging_readiness import found_on_the_last_release
+
+import tidewater
 
 CUTOFF = time.time() + 20 * HOUR
 
@@ -65,6 +67,16 @@ def test_no_change_of_a_lost_order_waits_for_a_person_to_run_recover(
     for command in moved, ["schedule", "holidays", "night", "--add", "2040-12-25"]:
         done = alder.run(*command, "--timeout", 60)
         assert done.returncode == UNAVAILABLE and "tidewater recover" in done.stderr, done
+    client = tidewater.Client.from_folder(alder.folder)
+    with pytest.raises(tidewater.NotYetError, match="tidewater recover"):
+        client.set_schedule(
+            "night",
+            consortium.catalogue,
+            cutoff="12:00 UTC",
+            currency="USD",
+            layout=LAYOUT,
+            timeout=60,
+        )
     alder.ok(*moved, "--revision", 2)
 
 
