@@ -120,6 +120,15 @@ pub(crate) struct PullOutcome {
     pub blocked_until: Option<Duration>,
 }
 
+/// What is left of an answer, and what has come of it so far.
+pub(crate) struct UnreadAnswer {
+    pub from: Party,
+    pub salt: Digest,
+    pub blocks: std::vec::IntoIter<Hinted>,
+    pub rest: Option<BlockKey>,
+    pub outcome: PullOutcome,
+}
+
 /// One sweep of a peer's history, from some round to the newest of its orphans.
 #[derive(Clone, Copy)]
 struct PullPass {

@@ -43,7 +43,7 @@
 //!   of burst. Its messages are dropped for a time, then both sides repeat what matters.
 //! - Forks passed on by one peer: 16t at once, and t a second. A sixteenth of that while 49,152/t
 //!   of them are held. Fetched later. After 4,096, even an idle party makes rounds to prune them.
-//! - New blocks checked in one turn: 2n, or the rest of one answer. The others wait for the next turn.
+//! - New blocks checked in one turn: about 2n. The others wait for the next turn.
 //! - Blocks that wait for a turn: 64/n MiB for each peer. The oldest is dropped, and fetched later.
 //! - Blocks without their history: 48 for each peer. The oldest is dropped, and fetched later.
 //!

@@ -172,7 +172,7 @@ impl Sprint {
     }
 
     /// A stretch that the DAG has reached, unless it was tried and nothing has changed since. Pass
-    /// what comes of it to [`Self::tried`].
+    /// what comes of it to [`Self::tried`] or [`Self::put_back`].
     pub fn take_batch(&mut self, dag: &Dag) -> Option<StretchBlocks> {
         self.stretches.range_mut(..=dag.top() + 1).find_map(|(first, stretch)| {
             let is_due = stretch.tries == 0 || stretch.tried_at < dag.added();
@@ -183,6 +183,12 @@ impl Sprint {
                 blocks: std::mem::take(blocks),
             })
         })
+    }
+
+    /// Takes back a batch that a turn had no time to finish.
+    pub fn put_back(&mut self, batch: StretchBlocks) {
+        let stretch = self.stretches.get_mut(&batch.first).expect("the batch was just taken");
+        stretch.blocks = Some(batch.blocks);
     }
 
     /// Takes back a batch with the blocks that lack parents. `gap` is the oldest round that they miss.

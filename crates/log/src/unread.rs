@@ -32,6 +32,11 @@ impl UnreadBlocks {
         self.blocks.is_empty()
     }
 
+    /// Whether any is of this round or an earlier one.
+    pub fn begins_by(&self, round: u64) -> bool {
+        self.parts.iter().any(|part| part.keys.first().is_some_and(|(oldest, _)| *oldest <= round))
+    }
+
     /// Keeps a well-formed block that came from its author. If there is no room, the author's oldest are
     /// dropped. Its newest stays, and leads to them.
     pub fn push(&mut self, hinted: Hinted) {

@@ -11,7 +11,7 @@ use crate::coin::Leaders;
 use crate::dag::{Dag, DagPlace};
 use crate::delivery::{CommitDelivery, Expected};
 use crate::depot::Depot;
-use crate::fetch::Fetcher;
+use crate::fetch::{Fetcher, UnreadAnswer};
 use crate::forks::Forks;
 use crate::order::{Cursor, WINDOW, horizon_after};
 use crate::parcel::MAX_WEIGHT;
@@ -47,6 +47,7 @@ pub struct Replica {
     fetcher: Fetcher,
     sprint: Sprint,
     unread: UnreadBlocks,
+    answer: Option<UnreadAnswer>,
     effort: Effort,
     pleas: Pleas,
     forks: Forks,
@@ -91,6 +92,7 @@ impl Replica {
             fetcher: Fetcher::new(committee.n, config.clone(), entropy),
             sprint: Sprint::new(committee, config.clone(), entropy),
             unread: UnreadBlocks::new(committee.n, config.unread_bytes),
+            answer: None,
             effort: Effort::new(committee),
             pleas: Pleas::default(),
             forks: Forks::new(committee, &config),
@@ -173,7 +175,7 @@ impl Replica {
     pub fn turn(&mut self, alarm: &mut Alarm, disk: &mut dyn Disk, out: &mut Outbox) -> Vec<Event> {
         self.effort.begin_turn(alarm.now);
         loop {
-            self.adopt_waiting_blocks(alarm.now);
+            self.adopt_waiting_blocks(alarm.now, out);
             self.order(disk, out);
             self.send_votes_ahead();
             self.own.chase(&self.cursor, &mut self.depot, out);
@@ -188,18 +190,18 @@ impl Replica {
         self.report_rations();
         self.delivery.ask(alarm, &self.identity, &self.config, out);
         self.plead_if_needed(alarm.now, out);
-        if self.effort.is_spent() {
-            // What seems to be missing may be among the blocks that are left.
-            alarm.wake_at(alarm.now + Duration::from_nanos(1));
-        } else {
-            self.ask_for_blocks(alarm, out);
-        }
+        self.ask_for_blocks(alarm, out);
         std::mem::take(&mut self.events)
     }
 
+    /// Asks for the blocks that are missing, unless they may be among those that this turn has left over.
     fn ask_for_blocks(&mut self, alarm: &mut Alarm, out: &mut Outbox) {
-        self.fetcher.pull(alarm, &self.dag, self.forks.authors(), out);
-        if !self.snapshots.is_fetching() {
+        if self.effort.is_spent() {
+            alarm.wake_at(alarm.now + Duration::from_nanos(1));
+        } else {
+            self.fetcher.pull(alarm, &self.dag, self.forks.authors(), out);
+        }
+        if !self.snapshots.is_fetching() && !self.unread.begins_by(self.dag.top() + 1) {
             self.sprint.ask(alarm, &self.dag, self.forks.authors(), out);
         }
     }

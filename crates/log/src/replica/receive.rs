@@ -5,10 +5,11 @@ use super::joining::JoinReport;
 use crate::block::Malformed;
 use crate::dag::Gap;
 use crate::delivery::MAX_WANTED;
-use crate::fetch::{History, Orphan, PullOutcome};
+use crate::fetch::{History, Orphan, PullOutcome, UnreadAnswer};
 use crate::parcel::Label;
 use crate::sprint::StretchBlocks;
 use crate::wire::{Hinted, Message, Outbox, others};
+use std::ops::ControlFlow;
 use std::time::Duration;
 use tidewater_base::{Digest, Disk, Party, PartySet};
 
@@ -55,7 +56,8 @@ impl Replica {
                 }
             }
             Message::Fork(rivals) => {
-                self.add_history(now, from, Vec::from(*rivals));
+                let outcome = &mut PullOutcome::default();
+                _ = rivals.iter().try_for_each(|it| self.add_passed_on(now, from, it, outcome));
             }
             Message::Pull(pull) => {
                 if pull.horizon < self.dag.horizon() {
@@ -115,15 +117,37 @@ impl Replica {
         }
     }
 
-    /// Takes the answer to a pull, or blocks that nobody asked for.
+    /// Takes the answer to a pull, or blocks that nobody asked for. While one is not yet read to its end,
+    /// others count as lost. They mostly have the same blocks.
     fn take_history(&mut self, now: Duration, from: Party, history: History, out: &mut Outbox) {
         let History { salt, blocks, rest } = history;
+        if self.answer.is_none() {
+            let (blocks, outcome) = (blocks.into_iter(), PullOutcome::default());
+            self.read_answer(now, UnreadAnswer { from, salt, blocks, rest, outcome }, out);
+        } else if self.fetcher.awaits(from, &salt) {
+            self.fetcher.relink(from);
+        }
+    }
+
+    /// Reads an answer as far as this turn's effort goes.
+    fn read_answer(&mut self, now: Duration, mut answer: UnreadAnswer, out: &mut Outbox) {
+        let UnreadAnswer { from, salt, rest, .. } = answer;
         let known = self.forks.ignored(now);
-        let outcome = self.add_history(now, from, blocks);
+        while !self.effort.is_spent()
+            && let Some(hinted) = answer.blocks.next()
+        {
+            if self.add_passed_on(now, from, &hinted, &mut answer.outcome).is_break() {
+                answer.blocks = Default::default();
+            }
+        }
         if self.fetcher.awaits(from, &salt) {
             self.tell_forks(self.forks.ignored(now) - known, out);
         }
-        let was_in_vain = self.fetcher.answered(now, from, salt, rest, outcome);
+        if answer.blocks.len() > 0 {
+            self.answer = Some(answer);
+            return;
+        }
+        let was_in_vain = self.fetcher.answered(now, from, salt, rest, answer.outcome);
         // The block that it reported may have dropped out of its history since.
         if was_in_vain
             && let Some(joining) = &self.joining
@@ -182,7 +206,10 @@ impl Replica {
     }
 
     /// Adds the blocks that came before their history or their turn, as far as this turn's effort goes.
-    pub(super) fn adopt_waiting_blocks(&mut self, now: Duration) {
+    pub(super) fn adopt_waiting_blocks(&mut self, now: Duration, out: &mut Outbox) {
+        if let Some(answer) = self.answer.take() {
+            self.read_answer(now, answer, out);
+        }
         let mut progress = true;
         while progress && !self.effort.is_spent() {
             progress = false;
@@ -213,7 +240,12 @@ impl Replica {
 
     fn add_batch(&mut self, now: Duration, mut batch: StretchBlocks) {
         let mut gap = None;
-        for hinted in std::mem::take(&mut batch.blocks) {
+        let mut untried = std::mem::take(&mut batch.blocks).into_iter();
+        while let Some(hinted) = untried.next() {
+            if self.effort.is_spent() {
+                batch.blocks.extend([hinted].into_iter().chain(untried));
+                return self.sprint.put_back(batch);
+            }
             match self.add(now, batch.peer, hinted.block.body.digest(), &hinted) {
                 Ok(()) | Err(BlockRefusal::Needless | BlockRefusal::Blocked(_)) => {}
                 Err(BlockRefusal::Early(Gap::Parent(round, _))) => {
@@ -242,22 +274,26 @@ impl Replica {
         }
     }
 
-    fn add_history(&mut self, now: Duration, from: Party, blocks: Vec<Hinted>) -> PullOutcome {
-        let mut outcome = PullOutcome::default();
-        for hinted in blocks {
-            if !self.is_well_formed(from, &hinted) {
-                break;
-            }
-            match self.add(now, from, hinted.block.body.digest(), &hinted) {
-                Ok(()) => outcome.added = true,
-                Err(BlockRefusal::Needless) => {}
-                Err(BlockRefusal::Early(_)) => outcome.gaps = true,
-                Err(BlockRefusal::Blocked(time)) => outcome.blocked_until = Some(time),
-                // So one message never costs more than one wasted signature check.
-                Err(BlockRefusal::Forged) => break,
-            }
+    /// Adds one of a message's blocks, and says whether to go on to the next.
+    fn add_passed_on(
+        &mut self,
+        now: Duration,
+        from: Party,
+        hinted: &Hinted,
+        outcome: &mut PullOutcome,
+    ) -> ControlFlow<()> {
+        if !self.is_well_formed(from, hinted) {
+            return ControlFlow::Break(());
         }
-        outcome
+        match self.add(now, from, hinted.block.body.digest(), hinted) {
+            Ok(()) => outcome.added = true,
+            Err(BlockRefusal::Needless) => {}
+            Err(BlockRefusal::Early(_)) => outcome.gaps = true,
+            Err(BlockRefusal::Blocked(time)) => outcome.blocked_until = Some(time),
+            // So one message never costs more than one wasted signature check.
+            Err(BlockRefusal::Forged) => return ControlFlow::Break(()),
+        }
+        ControlFlow::Continue(())
     }
 
     /// Adds a well-formed block. The signature is checked last, as it costs the most.

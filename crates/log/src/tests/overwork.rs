@@ -5,7 +5,7 @@ use super::{dag, forge};
 use crate::order::WINDOW;
 use crate::wire::Message;
 use crate::{Config, Input};
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 const N: usize = 10;
 /// A round takes this long, and so a snapshot comes every 6.4 s.
@@ -75,39 +75,60 @@ fn finish(mut cluster: Cluster) {
     cluster.finish();
 }
 
-/// It votes after each of its turns, so ten parcels would not last from one snapshot to the next.
+/// Party 0 is overworked, and a liar may send it no blocks, so that it has to fetch them. Counts the votes
+/// in its parcels.
+fn overworked_beside(has_liar: bool, config: Config) -> (Cluster, Rc<Cell<usize>>) {
+    let mut cluster = overworked(config);
+    let sent_votes = Rc::new(Cell::new(0));
+    let counter = sent_votes.clone();
+    cluster.scheduler = Box::new(move |_, packet, _| {
+        if let (0, 1, Message::Parcel(parcel)) = (packet.from, packet.to, packet.message()) {
+            counter.set(counter.get() + parcel.votes.len());
+        }
+        if has_liar && (packet.from, packet.to) == (N - 1, 0) {
+            packet.bytes = Message::Parcels(Vec::new()).encode();
+        }
+        (packet.to != 0).then_some(DELAY)
+    });
+    (cluster, sent_votes)
+}
+
 #[test]
 fn an_overworked_partys_votes_are_ordered_at_once_and_it_sees_that_in_the_next_snapshot() {
-    let mut cluster = overworked(Config::default());
-    toil_until(&mut cluster, 4 * BETWEEN_SNAPSHOTS, |cluster| {
-        cluster.vote(0, 8);
-        false
-    });
-    assert!(toil_until(&mut cluster, BETWEEN_SNAPSHOTS + ms(3000), |cluster| {
-        has_ordered(cluster, 0, *cluster.nodes[0].submitted.last().unwrap())
-    }));
-    assert!(cluster.timings.len() > 40);
-    for (cast, ordered) in &cluster.timings {
-        assert!(ordered.first().is_some_and(|(_, at)| *at < *cast + ms(1500)), "cast at {cast:?}");
+    for has_liar in [false, true] {
+        let (mut cluster, sent_votes) = overworked_beside(has_liar, Config::default());
+        toil_until(&mut cluster, 4 * BETWEEN_SNAPSHOTS, |cluster| {
+            cluster.vote(0, 8);
+            false
+        });
+        assert!(toil_until(&mut cluster, BETWEEN_SNAPSHOTS + ms(3000), |cluster| {
+            has_ordered(cluster, 0, *cluster.nodes[0].submitted.last().unwrap())
+        }));
+        assert!(cluster.timings.len() > 40);
+        for (cast, ordered) in &cluster.timings {
+            let is_soon = ordered.first().is_some_and(|(_, at)| *at < *cast + ms(1500));
+            assert!(is_soon, "cast at {cast:?}");
+        }
+        // After a skip it cannot see which of its parcels were ordered, unless its peers have said so.
+        assert!(sent_votes.get() < cluster.timings.len() * 5 / 4, "{sent_votes:?} were sent");
+        finish(cluster);
     }
-    finish(cluster);
 }
 
 #[test]
 fn an_overworked_party_knows_its_lag_and_is_never_much_more_than_a_snapshot_behind() {
     let config = Config::default();
-    let mut cluster = overworked(config.clone());
-    toil_until(&mut cluster, 4 * BETWEEN_SNAPSHOTS, |cluster| {
-        let lag = cluster.log(0).status().lag;
-        let behind = cluster.log(1).status().round - dag(cluster.log(0)).top();
-        assert!(
-            lag > WINDOW && lag + WINDOW > behind,
-            "it is {behind} rounds behind, and says {lag}"
-        );
-        assert!(behind < config.snapshot_rounds + 2 * WINDOW, "it is {behind} rounds behind");
-        false
-    });
-    assert!(cluster.nodes[0].restores >= 4);
+    for has_liar in [false, true] {
+        let (mut cluster, _) = overworked_beside(has_liar, config.clone());
+        toil_until(&mut cluster, 4 * BETWEEN_SNAPSHOTS, |cluster| {
+            let lag = cluster.log(0).status().lag;
+            let behind = cluster.log(1).status().round - dag(cluster.log(0)).top();
+            assert!(lag > WINDOW && lag + WINDOW > behind, "it is {behind} behind, and says {lag}");
+            assert!(behind < config.snapshot_rounds + 2 * WINDOW, "it is {behind} rounds behind");
+            false
+        });
+        assert!(cluster.nodes[0].restores >= 4);
+    }
 }
 
 #[test]

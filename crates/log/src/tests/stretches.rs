@@ -69,7 +69,8 @@ fn gains_ground(members: &[Identity], source: &Dag, cut: Cut) -> bool {
         for (from, message) in flying.remove(&now).unwrap_or_default() {
             log.handle(now, &mut disk, Input::Message { from, bytes: message.encode() });
         }
-        for (peers, bytes) in log.turn(now, &mut disk).sends {
+        let effects = log.turn(now, &mut disk);
+        for (peers, bytes) in effects.sends {
             let peer = peers.iter().next().unwrap();
             let answer = match Message::decode(&bytes).unwrap() {
                 Message::Pull(pull) => Message::History(pull.answer(source, [peer, 0], &config).0),
@@ -84,7 +85,10 @@ fn gains_ground(members: &[Identity], source: &Dag, cut: Cut) -> bool {
             };
             flying.entry(now + TRIP).or_default().push((peer, answer));
         }
-        now += ms(250);
+        // Checking takes no time here, so a turn that has left blocks over is followed at once.
+        if effects.wake.is_none_or(|wake| wake > now + Duration::from_nanos(1)) {
+            now += ms(250);
+        }
     }
     println!("{} rounds in {now:?}", dag(&log).top());
     now < limit
