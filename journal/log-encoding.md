@@ -1,5 +1,7 @@
 # What a block costs
 
+The figures for the processor are outdated by [log-slow-members](log-slow-members.md).
+
 ## Size
 
 At n = 100, a digest for each parent is 3,200 bytes, or three packets, sent to 99 parties in every round. Instead a

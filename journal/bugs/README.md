@@ -227,6 +227,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [reader-kept-its-approval-of-an-older-night](reader-kept-its-approval-of-an-older-night.md) | A reader opened on the night before, by approvals that had gone stale |
 | [reader-took-nights-by-their-names](reader-took-nights-by-their-names.md) | A reader took the morning's night, or tomorrow's |
 | [resent-book-lost-its-layout-with-new-terms](resent-book-lost-its-layout-with-new-terms.md) | A change of terms had a waiting job's book read with tomorrow's layout |
+| [restarted-member-drowned-in-parcels](restarted-member-drowned-in-parcels.md) | A restarted member drowned in parcels that it had asked for too often |
 | [retry-in-a-new-folder-took-the-next-night](retry-in-a-new-folder-took-the-next-night.md) | A daily job's retry in a new `--out` filed into the next night |
 | [rosters-absent-node-lengthens-a-held-night](rosters-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
 | [rosters-change-drops-very-many-nights](rosters-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
@@ -378,6 +379,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [show-calls-a-dead-order-effective](show-calls-a-dead-order-effective.md) | After a restore, `schedule show` said that a replaced order takes effect |
 | [side-session-sends-followers-to-their-first-file](side-session-sends-followers-to-their-first-file.md) | A session of another program sent the followers back to their first catalogue |
 | [sim-restores-did-not-fit-the-limit](sim-restores-did-not-fit-the-limit.md) | Two seeds of the simulator's restores could not end within its limit |
+| [slow-log-shut-a-bank-out](slow-log-shut-a-bank-out.md) | A member with a slow log was shut out while the log was busy, and called itself caught up |
 | [slow-preview-blocks-schedule-set](slow-preview-blocks-schedule-set.md) | A reader's slow preview kept `schedule set` waiting |
 | [stale-approval-lets-one-member-undo](stale-approval-lets-one-member-undo.md) | A follower took its own approval for the terms of a cancelled night |
 | [status-quotes-limits](status-quotes-limits.md) | The status quoted a proposal's cells and limits to a token without rights |

@@ -56,12 +56,13 @@
 //! cargo test -p tidewater-log -p tidewater-dkg
 //! LOG_SEEDS=1000..2000 cargo test -p tidewater-log --release every_seed
 //! LOG_CASE=100,33,0,0,100 cargo test -p tidewater-log --release benchmark -- --ignored --nocapture
+//! cargo test -p tidewater-log --release _costs -- --ignored --nocapture --test-threads 1
 //! LOG_CASE=100 cargo test -p tidewater-log --release _times -- --ignored --nocapture
 //! ```
 //!
 //! `LOG_CASE` gives the parties, the dead, those that run twice under one identity, those that fork
-//! every block, and the bytes in a vote. The last command times a seal under faults, and a vote
-//! under private chains.
+//! every block, and the bytes in a vote. The next command times one party's round and restart among
+//! 256. The last times a seal under faults, and a vote under private chains.
 
 mod api;
 mod baggage;
