@@ -106,13 +106,15 @@ impl OwnVotes {
         }
     }
 
-    /// Makes the new votes overdue, since this party has no block for them that the order would take. It does
-    /// so once in each round that the others reach, their `front`, as they pledge no more of its parcels than that.
-    pub fn send_ahead(&mut self, front: u64) {
-        if !self.fresh.is_empty() && (self.in_parcels.is_empty() || self.sent_ahead < front) {
+    /// Sends new votes as a parcel, since this party has no block for them that the order would take. It does so
+    /// once in each round that the others reach, their `front`, as they pledge no more of its parcels than that.
+    pub fn send_ahead(&mut self, front: u64, cursor: &Cursor, depot: &mut Depot, out: &mut Outbox) {
+        let is_due = self.in_parcels.is_empty() || self.sent_ahead < front;
+        if !self.fresh.is_empty() && is_due && self.has_room(cursor) {
             self.sent_ahead = front;
-            self.fresh_weight = 0;
-            self.overdue.append(&mut self.fresh);
+            let votes = take_oldest(&mut self.fresh, MAX_WEIGHT);
+            self.fresh_weight -= votes.iter().map(weight).sum::<usize>();
+            self.post(self.next_sequence(cursor, depot), votes, cursor, depot, out);
         }
     }
 

@@ -114,11 +114,11 @@ impl Replica {
     }
 
     /// Has the new votes go as a parcel, if no block would get them ordered soon.
-    pub(super) fn send_votes_ahead(&mut self) {
+    pub(super) fn send_votes_ahead(&mut self, out: &mut Outbox) {
         if self.joining.is_none()
             && (self.delivery.is_application_behind() || self.is_out_of_date())
         {
-            self.own.send_ahead(self.sprint.front());
+            self.own.send_ahead(self.sprint.front(), &self.cursor, &mut self.depot, out);
         }
     }
 

@@ -177,8 +177,8 @@ impl Replica {
         loop {
             self.adopt_waiting_blocks(alarm.now, out);
             self.order(disk, out);
-            self.send_votes_ahead();
             self.own.chase(&self.cursor, &mut self.depot, out);
+            self.send_votes_ahead(out);
             let has_moved = self.move_on(alarm, disk, out);
             if !has_moved {
                 break;
