@@ -1,5 +1,7 @@
 # Learning the uplink
 
+> **Since then.** Links [tell a stall from a narrow path](stalls.md), and urgent data counts for every trial.
+
 ## The problem
 
 Only single links slowed down, never the node. Behind 10 Mbit/s with the default `mbit_s`, the caps summed to nine

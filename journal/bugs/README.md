@@ -201,6 +201,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [keys-retired-key-serves-again](keys-retired-key-serves-again.md) | With `key_command`, `rotate-key` put a retired key back into service |
 | [keys-store-outage-ends-the-node](keys-store-outage-ends-the-node.md) | An outage of the secret store ended a running node that held the key it needed |
 | [lab-founding-taken-for-a-stall](lab-founding-taken-for-a-stall.md) | The lab took a slow founding for a stall |
+| [lab-wan-bursts-after-a-stall](lab-wan-bursts-after-a-stall.md) | The lab's WAN turned a stall into a burst |
 | [leavers-cancelled-name-forgotten](leavers-cancelled-name-forgotten.md) | A night that was cancelled under 0.1.0 could run after the upgrade |
 | [leavers-damage-never-mended](leavers-damage-never-mended.md) | A bank that had left never fetched a damaged result again |
 | [leavers-damage-went-unsaid](leavers-damage-went-unsaid.md) | A damaged report, damaged results and unreadable tokens went unsaid |
@@ -382,6 +383,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [slow-log-shut-a-bank-out](slow-log-shut-a-bank-out.md) | A member with a slow log was shut out while the log was busy, and called itself caught up |
 | [slow-preview-blocks-schedule-set](slow-preview-blocks-schedule-set.md) | A reader's slow preview kept `schedule set` waiting |
 | [stale-approval-lets-one-member-undo](stale-approval-lets-one-member-undo.md) | A follower took its own approval for the terms of a cancelled night |
+| [stalls-sink-the-budget](stalls-sink-the-budget.md) | Short stalls of a host sank its budget, and its peers' caps |
 | [status-quotes-limits](status-quotes-limits.md) | The status quoted a proposal's cells and limits to a token without rights |
 | [status-says-more-than-it-knows](status-says-more-than-it-knows.md) | The status named an old result as the last, and showed no votes to cancel |
 | [stopped-approval-overtakes-cancel](stopped-approval-overtakes-cancel.md) | An `approve` that was stopped with Ctrl-C undid the `cancel` that followed it |

@@ -31,6 +31,7 @@
 //!
 //! - A link must lose a few runs of packets before parity outlasts them. Runs of over 48, or that take
 //!   over a quarter of its frames, pass for congestion.
+//! - Stalls that lose packets pass for congestion on a link that sends under about 2 Mbit/s.
 //! - A queue that is shorter than the path's disorder shows only by its losses. A receiver holds at
 //!   most 4 MiB for each link, which limits a link to about 4 MiB per disorder.
 //! - A new link assumes 1% loss. At 5% its first rounds take 1 to 2 s.

@@ -249,6 +249,16 @@ fn a_budget_that_has_sunk_recovers_on_urgent_rounds_alone() {
     assert!((0..10).any(|_| star.run(rounds, 5).budget > 60.0));
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "known issue 290")]
+fn a_thin_host_that_stalls_keeps_its_budget() {
+    let mut star = Star::new(7, 2, wan(100, 1.0));
+    star.stall(0..1, Stall::Lost);
+    star.run(Load::Bulk, 30);
+    assert!(star.run(Load::Bulk, 30).budget > 1.7, "known issue 290");
+}
+
 /// Prints the hub's budget every five seconds, and what arrives, in the case that `CASE` describes.
 ///
 /// That begins with the members and their `mbit_s`, as in `100 200 Lost`. Any of these may follow.
