@@ -35,6 +35,13 @@ Which screens are put off follows from the plan and the counts, so every party h
 
 The plan's `REVISION` stays, although a plan with screens now opens other steps. It is in the fingerprint that filers check, and they deal what they did. The new pace gives these plans another `method`, which members compare.
 
+## Among 100 machines
+
+One night ran with these changes, and with those for slow members (m). Its register was the shape `corporate`, of whose groups 16% are notable, so that screen was put off. Five members stalled for half of the time, and 33 others were killed at the cut-off.
+It was exact, and took 60 s after the cut-off and 313 s in all. The mean node sent 17.8 GB. Nodes waited for openings for 66% of the evaluation, and for stock for under 1%.
+
+The changes were not timed apart, and no old build ran on those machines. So the gains above remain calculated.
+
 ## Wrong guesses
 
 - **We expected to need eight full steps in flight,** and the disk for them. But the cells fit in 17 rounds of one step's weight, and the chain has 26. Eight steps would end them after 7, and leave 19 thin rounds to run alone.
@@ -56,3 +63,5 @@ None of these was built.
 ## What still stands in the way
 
 A head start is still a guess. A register beyond it waits for a lot: 10 s of trips, and 14 s for each GB. The cells hide about 12 s of the first such wait, and nothing hides one for the sums of squares (c).
+
+A screen that is put off makes about 45 rounds in place of 26, since its chain then follows the cells (c). With 33 dead each took about 1.3 s, and no engine was busy for half of that (m). More in flight would shorten the cells' 20 rounds there, if the lot came as soon. That needs disk beyond the last checkpoint.
