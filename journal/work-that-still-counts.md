@@ -36,6 +36,29 @@ A healthy node uses about 2.5 cores for the whole of the books' phase. So a memb
 | Blobs are rebuilt side by side, and a long one in bands | With 33 dead, a third of every lot's products must be rebuilt |
 | A piece waits up to 2 s for the askers just behind it | See below |
 
+## Measured
+
+The tester's script gives one of four engines 0.12 of a core, and kills another member at the cut-off. These were development builds on a busy machine, one run each (m).
+
+| | The tester's runs of 0.6.0 | Reading first, bounded turns and standing back | With all changes | A member that was dead until then |
+| --- | --- | --- | --- | --- |
+| It saw the full stock after, s | 20 to 32 | 10 | 5 | |
+| Its engine's seconds of a core before the cut-off; after it | 9.8; 5.3 | 5.0; 5.0 | 6.6; 4.1 | 0; 5.8 |
+
+100 machines of four cores ran the register's night once, on the standard WAN. Five banks were stopped for half of the time, and 33 others were killed at the cut-off. It was exact (m).
+That build also had changes to the transport, the log and the screens, and no older one ran on those machines. **So no change of this entry was measured by itself at that size,** and neither was what they cost a healthy night.
+
+| | Before, with hosts that stalled by themselves | Now |
+| --- | --- | --- |
+| The whole night, s | 691 | 313 |
+| After the cut-off, with 33 dead, s | 394, with no floor | 60 |
+| The median wait for a receipt, s | Not known | 126 |
+| The five stalled banks' waits, over that | | 1.5 to 1.6 |
+| The slowest bank's, whose host took 36% of its time | Over 3.4 | 1.8 |
+| A node's seconds of CPU for its book and the checks of others | 204, in [an earlier run](where-the-time-goes.md#after-chores-thrifty-gates-and-signing-ahead) | 147 |
+
+One stalled bank's readings show the order of its work. Its proof ended at about 120 s. It then sent 54 to 60 MB/s, which is all that half of a link can, with under one core. It caught up on the stock in the next 40 s, before the cut-off.
+
 ## Pieces abreast
 
 A piece needs the pads of all t seeded parties, however many ask for it. So it costs 37 to 46 ms for one party, 10 to 15 each for four, 5 to 7 for 16, and 3 to 5 for 67 (m, a development build on a busy machine).
@@ -73,5 +96,12 @@ None of these was built.
 - A profile among ten showed no function above a fifth of the time, and those were the kernels. The pieces' waste does not show there, as it grows with t.
 
 ## What is left
+
+| What stands in the way | The measurement |
+| --- | --- |
+| A slow bank works on the stock and on other books until it has shown itself late | That stalled bank's engine was busy all the time until 80 s. The engine does not know that the API is reading an approval or a book |
+| A bank sends its whole book itself | 5 GB take 81 s at half of the link |
+| All long books seed the same banks, if those have yet to approve | The others then take in 100 Δ in place of 67, which is 2.4 GB more (c) |
+| The kernels | Among 25, the matrix kernel had 21% of a healthy node's samples, and copying and wiping had 10% (m). Nothing else had over 4% |
 
 Known issue 166 has another cause. A thin link or a first death shows only after the member has dealt, and nothing here sees it sooner.
