@@ -28,7 +28,9 @@ const MOST: usize = FREE + 20;
 pub struct Baggage {
     /// The blocks outside our own history that are odd (`true`), or have such a one in theirs.
     loose: BTreeMap<DagPlace, bool>,
+    /// Their authors, and by round the authors of those that came first in their slots.
     authors: PartySet,
+    firsts: BTreeMap<u64, PartySet>,
     /// The baggage of the blocks that were weighed since `loose` last shrank.
     weighed: BTreeMap<DagPlace, usize>,
 }
@@ -42,32 +44,54 @@ impl Baggage {
         }
         let is_odd =
             place.round + LATE <= dag.top() || dag.first(place.round, author) != Some(place);
-        let mut parents = self.authors.iter().filter_map(|author| dag.parent(place, author));
-        if is_odd || parents.any(|parent| self.loose.contains_key(&parent)) {
+        let is_loose = |(_, parent): &(Party, DagPlace)| self.loose.contains_key(parent);
+        if is_odd || parents_among(dag, place, &self.firsts).iter().any(is_loose) {
             self.loose.insert(place, is_odd);
-            self.authors.insert(author);
+            self.index(dag, place);
         }
     }
 
-    fn cover(&mut self, dag: &Dag, own: DagPlace) {
-        let mut covered = vec![own];
-        while let Some(place) = covered.pop() {
-            let parents = self.authors.iter().filter_map(|author| dag.parent(place, author));
-            for parent in parents {
-                let was_loose = self.loose.remove(&parent).is_some();
-                if was_loose {
-                    covered.push(parent);
+    fn index(&mut self, dag: &Dag, loose: DagPlace) {
+        let author = dag.node(loose).body().author;
+        self.authors.insert(author);
+        if dag.first(loose.round, author) == Some(loose) {
+            self.firsts.entry(loose.round).or_default().insert(author);
+        }
+    }
+
+    /// A block, and then the loose blocks in its history. A party that has made no block for a while has whole
+    /// rounds of those, and walks them once for each author. So no step may look at all n parents.
+    fn walk(&self, dag: &Dag, root: DagPlace) -> impl Iterator<Item = DagPlace> {
+        let mut unmet = self.firsts.clone();
+        let mut forks = BTreeSet::new();
+        let mut unread = vec![root];
+        std::iter::from_fn(move || {
+            let place = unread.pop()?;
+            for (author, parent) in parents_among(dag, place, &unmet) {
+                if dag.first(parent.round, author) == Some(parent) {
+                    unmet.entry(parent.round).or_default().remove(author);
+                    unread.push(parent);
+                } else if self.loose.contains_key(&parent) && forks.insert(parent) {
+                    unread.push(parent);
                 }
             }
+            Some(place)
+        })
+    }
+
+    fn cover(&mut self, dag: &Dag, own: DagPlace) {
+        for covered in Vec::from_iter(self.walk(dag, own)) {
+            self.loose.remove(&covered);
         }
         self.prune(dag);
     }
 
     /// Forgets what the DAG has dropped.
     pub fn prune(&mut self, dag: &Dag) {
-        self.loose = self.loose.split_off(&DagPlace { round: dag.horizon(), index: 0 });
-        self.authors = self.loose.keys().map(|place| dag.node(*place).body().author).collect();
-        self.weighed.clear();
+        let loose = self.loose.split_off(&DagPlace { round: dag.horizon(), index: 0 });
+        *self = Self::default();
+        loose.keys().for_each(|place| self.index(dag, *place));
+        self.loose = loose;
     }
 
     /// The most odd blocks by any one author that this block would add to our history.
@@ -75,27 +99,21 @@ impl Baggage {
         if !self.loose.contains_key(&root) {
             return 0;
         }
-        *self.weighed.entry(root).or_insert_with(|| {
-            let mut found = BTreeSet::from([root]);
-            let mut unread = vec![root];
-            let mut odd = vec![0; dag.committee().n];
-            let mut most = 0;
-            while most < MOST
-                && let Some(place) = unread.pop()
-            {
-                let count = &mut odd[dag.node(place).body().author];
-                *count += usize::from(self.loose[&place]);
-                most = most.max(*count);
-                let parents = self.authors.iter().filter_map(|author| dag.parent(place, author));
-                for parent in parents.filter(|parent| self.loose.contains_key(parent)) {
-                    let is_new = found.insert(parent);
-                    if is_new {
-                        unread.push(parent);
-                    }
-                }
+        if let Some(weight) = self.weighed.get(&root) {
+            return *weight;
+        }
+        let mut odd = vec![0; dag.committee().n];
+        let mut most = 0;
+        for place in self.walk(dag, root).filter(|place| self.loose[place]) {
+            let count = &mut odd[dag.node(place).body().author];
+            *count += 1;
+            most = most.max(*count);
+            if most == MOST {
+                break;
             }
-            most
-        })
+        }
+        self.weighed.insert(root, most);
+        most
     }
 
     /// Which of `authors` to point at in a block of this round, and after what wait. A quorum of
@@ -120,4 +138,14 @@ impl Baggage {
         let heavy = weights.iter().filter(|(weight, _)| *weight > borne).map(|(_, author)| *author);
         (authors - heavy.collect(), WAIT * (borne - free) as u32)
     }
+}
+
+/// Those of a block's parents that are forks, or among the first blocks that `firsts` gives by round.
+fn parents_among(
+    dag: &Dag,
+    place: DagPlace,
+    firsts: &BTreeMap<u64, PartySet>,
+) -> Vec<(Party, DagPlace)> {
+    let everyone = dag.committee().all();
+    dag.new_parents(place, |round| everyone - firsts.get(&round).copied().unwrap_or_default())
 }

@@ -83,6 +83,9 @@ pub struct Dag {
     stumps: Stumps,
     newest: Vec<Option<DagPlace>>,
     added: u64,
+    /// How often a parent has been looked up, for tests of cost that need no clock.
+    #[cfg(test)]
+    pub look_ups: std::cell::Cell<usize>,
 }
 
 impl Dag {
@@ -94,6 +97,8 @@ impl Dag {
             stumps,
             newest: vec![None; committee.n],
             added: 0,
+            #[cfg(test)]
+            look_ups: Default::default(),
         }
     }
 
@@ -219,6 +224,8 @@ impl Dag {
 
     /// A block's parent by one author, if it has one above the horizon.
     pub fn parent(&self, place: DagPlace, author: Party) -> Option<DagPlace> {
+        #[cfg(test)]
+        self.look_ups.update(|count| count + 1);
         let stored = &self.node(place).stored;
         let lag = Some(stored.block.body.lags[author]).filter(|lag| *lag != 0)?;
         self.named(stored, place.round - u64::from(lag), author)

@@ -2,6 +2,8 @@
 
 use super::cluster::ms;
 use super::{coin, forge};
+use crate::baggage::Baggage;
+use crate::dag::Dag;
 use crate::order::WINDOW;
 use crate::wire::{Hinted, Message, Parcel, Pull, parents_digest};
 use crate::{Config, Event, Input, Leaders, Log};
@@ -158,6 +160,24 @@ fn round_costs() {
             }
         }
     }
+}
+
+/// The first of those rounds came late, so the newest block of every author has some baggage.
+#[test]
+fn a_party_that_has_made_no_block_for_eight_rounds_meets_each_block_once_for_each_author() {
+    let n = 40;
+    let identities = Identity::for_tests(n, 1);
+    let committee = identities[0].committee();
+    let mut dag = Dag::new(committee, 1, [].into());
+    let mut places = Vec::new();
+    for (_, bytes) in traffic(&identities, 8, 8).concat() {
+        let Some(Message::Block(hinted)) = Message::decode(&bytes) else { continue };
+        places.push(dag.insert(hinted.block.body.digest(), *hinted));
+    }
+    let mut baggage = Baggage::default();
+    places.into_iter().for_each(|place| baggage.add(&dag, place, 0));
+    assert_eq!(baggage.select(&dag, 9, committee.all()), (committee.all(), Duration::ZERO));
+    assert!((4 * n * n..2 * 8 * n * n).contains(&dag.look_ups.get()), "{:?}", dag.look_ups);
 }
 
 fn without_snapshots() -> Config {
