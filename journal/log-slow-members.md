@@ -6,10 +6,10 @@ A night of 20,000 cells among 256 members, two or three to a four-core machine, 
 was not ordered for four minutes. A restarted member took 80 s to catch up, and then had no receipt for nearly three minutes. A model acting as a tester showed the first part among 16 real processes, by giving one
 log's thread a third of the time that it needs.
 
-There were three causes. A laggard [could neither skip nor vote](bugs/slow-log-shut-a-bank-out.md). A restarted member [drowned in parcels that it had asked for too often](bugs/restarted-member-drowned-in-parcels.md). And a round among 256 cost
+There were four causes, of which I found [the worst](bugs/baggage-took-seconds-among-256.md) last. A laggard [could neither skip nor vote](bugs/slow-log-shut-a-bank-out.md). A restarted member [drowned in parcels that it had asked for too often](bugs/restarted-member-drowned-in-parcels.md). And a round among 256 cost
 two to four times its signatures, at up to 1,024 blocks a second.
 
-All figures here are from one shared machine, and none from 256 real nodes.
+Unless they say otherwise, the figures here are from one shared machine.
 
 ## What a member does that cannot keep up
 
@@ -82,6 +82,14 @@ That is a snapshot every 26 s, where 128 of the longer rounds would take 66 s, a
 
 I had guessed that the pulls were to blame, since each made a healthy peer walk n² parents for every round. They were 2% of the bytes.
 
+## On 100 machines
+
+With all of the above but the limit within answers, the night among 256 was run once more. 223 banks had a receipt 40 s after the approval, and the last after about 115 s. The result came after 211 s.
+But 44 honest members took up to 110 s more to deliver it, and the run was cut with one left.
+
+One node's profile showed what my benchmarks had missed: [weighing baggage](bugs/baggage-took-seconds-among-256.md) took n³ steps for each round in which a member had made no block. I had read that code and judged it cheap. My own rule that a
+hurrying member makes no block added to those rounds. The fix makes that step a hundred times as fast, and I have not seen the night with it.
+
 ## The engine
 
 I profiled a small simulated night among 25, 50 and 100, and looked for functions whose time for one party grew faster than n. In the engine there were none above 0.15% of the samples.
@@ -91,4 +99,4 @@ The founding has some, its curve arithmetic and the digests of its dealings, but
 
 - An overworked member sees the ledger only at snapshots, so each step of its bank that needs an answer takes up to 26 s among 256. Liars that claim to lag can stretch that to 131 s. Its votes are ordered at once all the same.
 - A laggard keeps only ten parcels of each author that it has not yet ordered, and fetches the others again.
-- That the restarted member's three minutes without a receipt were this lag is inferred from the benchmark, and was not traced on those machines.
+- That the restarted member's three minutes without a receipt were its log's lag is inferred from the benchmarks, and was not traced on those machines.

@@ -8,6 +8,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [access-unreadable-token-was-called-wrong](access-unreadable-token-was-called-wrong.md) | A failed read of the token file was answered as a wrong token |
 | [api-z2-6-json-book-ignored-decimal](api-z2-6-json-book-ignored-decimal.md) | `?decimal=comma` was ignored beside a JSON book |
 | [audit-readers-take-any-memory](audit-readers-take-any-memory.md) | Readers of the audit log took any amount of memory |
+| [baggage-took-seconds-among-256](baggage-took-seconds-among-256.md) | Among 256, a member that had missed a few rounds took seconds to choose a block's parents |
 | [books-answers-disagreed-with-the-counted-input](books-answers-disagreed-with-the-counted-input.md) | A node vouched for a draft that did not count, or called the counted book late |
 | [books-answers-of-two-moments](books-answers-of-two-moments.md) | `submit --no-wait` made up its state, and `receipt` could save two versions' files |
 | [books-bare-figures-retried-in-another-order](books-bare-figures-retried-in-another-order.md) | A keyed retry filed bare figures under other members, or other terms |
