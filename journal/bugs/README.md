@@ -383,6 +383,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [sim-restores-did-not-fit-the-limit](sim-restores-did-not-fit-the-limit.md) | Two seeds of the simulator's restores could not end within its limit |
 | [slow-log-shut-a-bank-out](slow-log-shut-a-bank-out.md) | A member with a slow log was shut out while the log was busy, and called itself caught up |
 | [slow-preview-blocks-schedule-set](slow-preview-blocks-schedule-set.md) | A reader's slow preview kept `schedule set` waiting |
+| [staging-passed-over-open-nights](staging-passed-over-open-nights.md) | Staging did not weigh a night that was approved by hand |
 | [stale-approval-lets-one-member-undo](stale-approval-lets-one-member-undo.md) | A follower took its own approval for the terms of a cancelled night |
 | [stalls-sink-the-budget](stalls-sink-the-budget.md) | Short stalls of a host sank its budget, and its peers' caps |
 | [status-quotes-limits](status-quotes-limits.md) | The status quoted a proposal's cells and limits to a token without rights |

@@ -319,3 +319,19 @@ def test_a_node_does_not_stage_while_its_disk_cannot_hold_a_night_of_its_series(
     refused = alder.answer("upgrade", "stage", OWN)
     assert refused.returncode and '"nightly" would not run' in refused.stderr, refused
     assert f"MiB of disk, and this node has {mib}" in refused.stderr
+
+
+def test_a_node_does_not_stage_while_its_disk_cannot_hold_an_open_night(
+    consortium: Consortium, package: Package
+) -> None:
+    """This release may charge a night more than the last one did."""
+    alder, *others = nodes = found_on_the_last_release(consortium, package)
+    job = [*catalogue_of(consortium, 70_000), *consortium.currency, "--cold"]
+    mib = (alder.json("approve", "x", "--preview", *job)["cost"]["disk_bytes"] >> 20) // 2
+    consortium.open("monday", nodes, job)
+    alder.ok("watch", "monday", "--until", "open")
+    alder.configure(disk_mib=str(mib))
+    refused = alder.answer("upgrade", "stage", OWN)
+    assert refused.returncode and '"monday" would not open again' in refused.stderr, refused
+    each(lambda node: node.ok("cancel", "monday"), others)
+    assert soon(lambda: alder.run("upgrade", "stage", OWN).returncode == 0, PATIENCE)

@@ -13,6 +13,7 @@ use tidewater_base::{Disk, Roster};
 use tidewater_protocol::{
     Cutoff, Ledger, Proposal,
     archive::{CERTIFICATES, PROPOSALS, listing},
+    decisions::{Decision, Row, Subject},
     ledger::Lasting,
     orders::is_night_of,
     this_manifest, this_release,
@@ -24,14 +25,14 @@ const SPARE: u64 = 16 << 20;
 /// How often a folder is read before a failure is believed.
 const READS: usize = 5;
 
-/// Rehearses this release's rules, converts the archive and the encoded lasting state in memory, and compiles
-/// each series' job. The folder's node may be running, and nothing that it reads is changed. It also gives
-/// what the owner may have to do before the switch.
+/// Rehearses this release's rules, converts the archive and the encoded lasting state in memory, and weighs the
+/// job of each series and open night. The folder's node may be running, and nothing that it reads is changed. It
+/// also gives what the owner may have to do before the switch.
 pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<String>), Error> {
     let (manifest, config, roster) = (this_manifest()?, folder.config()?, folder.roster()?);
     // First, as every other check takes some of that room.
     check_room(folder)?;
-    state.map_or(Ok(()), |state| check_state(folder, &roster, state))?;
+    let state = state.map(|state| check_state(folder, &roster, state)).transpose()?;
     let (resources, banks) =
         (resources::measure(folder, &config, &roster), RosterFile::from(&roster).names());
     check_certificates(folder, &config)?;
@@ -41,6 +42,14 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
         let needs = proposals::needs(&night, &banks);
         if let Err(cause) = needs.and_then(|needs| proposals::check_resources(&needs, &resources)) {
             faults.push(format!("the series {prefix:?} would not run: {cause}"));
+        }
+    }
+    let approved = state.map(|state| approved_nights(folder, &roster, &state)).transpose()?;
+    for night in approved.into_iter().flatten() {
+        // One that is unfit for these members waits for none of them.
+        let Ok(needs) = proposals::needs(&night, &banks) else { continue };
+        if let Err(cause) = proposals::check_resources(&needs, &resources) {
+            faults.push(format!("the night {:?} would not open again: {cause}", night.name));
         }
     }
     // Only a running ledger takes a mended order, and after the switch that is this release's.
@@ -56,7 +65,7 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
 }
 
 /// Refuses a state that this release cannot read.
-fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<(), Error> {
+fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<Lasting, Error> {
     if Lasting::is_too_old(state) {
         let from = owner(folder)?;
         return Err(Error::Start(format!(
@@ -67,8 +76,33 @@ fn check_state(folder: &Folder, roster: &Roster, state: &[u8]) -> Result<(), Err
     }
     let unread = || Error::start("this release cannot read the ledger's lasting state");
     let state = Lasting::decode(state).ok_or_else(unread)?;
-    Ledger::starting_from(roster, state);
-    Ok(())
+    Ledger::starting_from(roster, state.clone());
+    Ok(state)
+}
+
+/// The nights without a result that this bank and a quorum approve. They would open again after the switch.
+fn approved_nights(
+    folder: &Folder,
+    roster: &Roster,
+    state: &Lasting,
+) -> Result<Vec<Proposal>, Error> {
+    // A folder that was restored from its keys alone has no card.
+    let own = state.decisions.of(&folder.card().map(|it| it.name).unwrap_or_default());
+    let has_quorum = |subject: &Subject, terms| {
+        let approves = |row: &Row| row.get(subject).and_then(Decision::in_force) == Some(terms);
+        state.decisions.rows().filter(|(_, row)| approves(row)).count()
+            >= roster.committee().quorum()
+    };
+    let approved = Vec::from_iter(own.iter().filter_map(|(subject, decision)| {
+        let terms = decision.in_force().filter(|_| matches!(subject, Subject::Approval(_)))?;
+        has_quorum(subject, terms).then_some(terms)
+    }));
+    reread(|| {
+        let disk = &mut draft(folder, owner(folder)?)?;
+        let results = listing(disk);
+        let nights = approved.iter().filter_map(|terms| PROPOSALS.salvage(disk, terms));
+        Ok(nights.filter(|night| results.iter().all(|it| it.name != night.name)).collect())
+    })
 }
 
 /// Whether the folder proves that a quorum has switched to this release. The node's state may then be an old one,
