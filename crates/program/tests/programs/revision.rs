@@ -63,13 +63,7 @@ fn which_bundle_hides_what_changes_only_with_the_fingerprint() {
 /// The head starts decide which screens are put off. Here the first has its stock, and the second has not.
 #[test]
 fn the_order_behind_screens_changes_only_with_the_fingerprint() {
-    let source = "axis i = 64  axis j = 400
-                  input x[i]: integer in -1000 .. 1000  input z[j]: integer in -1000 .. 1000
-                  output wide[j]: integer = sum(z, bank) > 7
-                  let a = sum(x, bank)  let up = a > 0  output is_up[i]: integer = up
-                  let big = up and a * a > 900  output is_big[i]: integer = big
-                  output huge[i]: integer = big and a * a * a > 100_000";
     let book = [vec![40; 3], vec![0; 61], vec![9; 400]].concat();
-    let plan = crate::screens::screened(job(source), 2, 2);
+    let plan = crate::screens::nested(400);
     assert_pinned(&plan, &vec![Some(book), None], 1000, ["7053f553", "8e3cf253"]);
 }
