@@ -3,8 +3,12 @@
 
 use super::*;
 use crate::{
-    Checkpoint, Cutoff, Limits, Proposal, Rejected, Terms, Vote, ledger::Session, online,
-    preprocessing::Reserve,
+    Checkpoint, Cutoff, Limits, Proposal, Rejected, Terms, Vote,
+    bench::Station,
+    context::storage::{SECRET, Shelf},
+    ledger::Session,
+    online,
+    preprocessing::{Reserve, stock::Stockroom},
 };
 use tidewater_algebra::{
     Pattern,
@@ -215,6 +219,29 @@ fn a_burnt_lot_keeps_no_blobs() {
     assert_eq!(bench.session().blobs.len(), 7);
     bench.cast(0..7, Motion::Foul(lot));
     assert!(bench.lot(lot).is_burnt() && bench.session().blobs.is_empty());
+}
+
+/// Its first acks were lost in a restart, and it no longer has the Δ that it would check.
+#[test]
+fn a_party_that_has_finished_a_lot_acks_what_is_still_dispersed_for_it() {
+    let mut bench = night(7, |terms| Terms { demand: triples(100_000_000), ..terms });
+    bench.make_lot_without(set([6]));
+    let lot = bench.session().online.attempt.tape[0].lot;
+    let mut station = Station::new(&bench, 6);
+    let mut acks = |is_finished: bool| {
+        station.turn(&bench, |cx, session| {
+            if is_finished {
+                Shelf::open(cx.disk, SECRET, session.id, "shelved").put(
+                    cx.disk,
+                    lot,
+                    [].to_vec().into(),
+                );
+            }
+            Stockroom::open(cx.disk, session.id).tidy(cx, session);
+            cx.io.votes.len()
+        })
+    };
+    assert_eq!([acks(false), acks(true)], [0, 7]);
 }
 
 fn plan(source: &str, cold: bool) -> Plan {
