@@ -36,9 +36,20 @@ The register has 37 kinds, and each may have a whole stretch of 152 MiB beside i
 
 ## What it costs
 
-- The register's night among 100 asks for 20.9 GiB, where it asked for 18. It borrows 3.8 GiB of the books' 7.7, where it borrowed about one.
+- The register's night among 100 asks for 20.9 GiB, where it asked for 18. It borrows about 4 GiB of the books' 7.7, where it borrowed about one.
 - With five members that ack only where they are seeded, and dealers that seed them only when they must, that night's window fills without ever being cramped. So it has its 12 lots being dealt and 24 in flight, as before.
 - Small and middling nights ask for two to ten times as much, and a cold one for about twice. Most of that is one lot at its worst, and the fragments of the lots that are dealt at once. A healthy night uses no more than before.
+
+On real nodes whose disks had just what approval asked, these nights of 40,000 cells in 6,000 groups were exact. Each is one run, on a busy machine.
+
+| Banks | Night | t members | Asked, MiB | Peak |
+| --- | --- | --- | --- | --- |
+| 4 | Warm | Withhold acks | 1,526 | 388 |
+| 4 | Cold | Withhold acks | 1,120 | 388 |
+| 4 | Cold | Die | 1,120 | 395 |
+| 7 | Warm | Withhold acks | 1,761 | 629 |
+
+So the charge is about three times what such faults take. It could be smaller if a lot that is planned for a quorum were cut in two, which was not tried.
 
 ## What stays
 
