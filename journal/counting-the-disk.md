@@ -48,8 +48,11 @@ On real nodes whose disks had just what approval asked, these nights of 40,000 c
 | 4 | Cold | Withhold acks | 1,120 | 388 |
 | 4 | Cold | Die | 1,120 | 395 |
 | 7 | Warm | Withhold acks | 1,761 | 629 |
+| 7 | Warm | Die | 1,761 | 515 |
+| 7 | Cold | Withhold acks | 1,313 | 596 |
+| 7 | Cold | Die | 1,313 | 589 |
 
-So the charge is about three times what such faults take. It could be smaller if a lot that is planned for a quorum were cut in two, which was not tried.
+So the charge is two to four times what such faults take. It could be smaller if a lot that is planned for a quorum were cut in two, which was not tried.
 
 ## What stays
 
