@@ -36,7 +36,8 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [long-books-in-pieces](long-books-in-pieces.md) | A long book's shares travel in pieces, which its dealer computes when they are asked for. | Among 100, dealing a million cells takes 458 MB in place of 1,048. | In part |
 | [reserve-of-long-books](reserve-of-long-books.md) | Repairs go in stages, a correction shares its draft's blobs, an exposure saves nothing, and the window borrows more. | A register asks 18 GiB of disk in place of 23, and that holds against open repairs. | Holds |
 | [slow-members](slow-members.md) | A member that keeps restarting is seeded, and deals no stock that the others can make. | It costs about as much as a dead one. The night in which a fault begins still costs more. | Holds |
-| [books-before-stock](books-before-stock.md) | Long books are computed and checked beside the turns, and a member that is late with its own book leaves the stock alone. | A slow bank is no longer shut out. | Holds |
+| [books-before-stock](books-before-stock.md) | Long books are computed and checked beside the turns, and a member that is late with its own book leaves the stock alone. | A slow bank is no longer shut out. | In part. See [work-that-still-counts](work-that-still-counts.md) |
+| [work-that-still-counts](work-that-still-counts.md) | A slow member reads all inputs first, leaves new lots to the others, and puts its late book ahead of everything. | A slow engine sees the full stock after 5 s, where it took 20 to 32. | Holds |
 | [honeybadgermpc](honeybadgermpc.md) | No commitment to each share: public-key work is done once for each batch. | It shows that proofs for each share take 99% of that system's dealer. | Holds |
 | [headers-and-dispersal](headers-and-dispersal.md) | Only a header's digest goes in the log, and shares travel while it is ordered. | With the ring, the slowest receipt took 7.2 s in place of 21. | In part. See [pacing-the-stock](pacing-the-stock.md) |
 | [input-proofs](input-proofs.md) | Each bank proves its own bounds, with a fully linear proof. | The check needs no stock, and one opening. | Replaced by [spot-checks](spot-checks.md) |
@@ -87,11 +88,12 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [opening-and-reduction](opening-and-reduction.md) | Errors are located on private combinations of the rows, and blobs are coded in stripes. | Encoding a blob takes half the time. | In part. Its check and masks are gone |
 | [openings](openings.md) | About t+1 senders send data, and the rest digests. A short step goes whole, in one hop. | 77 bytes a product in place of 136. One hop for short steps saved 1.1 s after the cut-off. | In part. See [steps-in-flight](steps-in-flight.md) |
 | [lanes](lanes.md) | Each quarter of a wide product goes on without the others. | The yardstick takes 26.9 s after the cut-off, at 0.61 s a layer in place of 0.67. | Holds |
-| [steps-in-flight](steps-in-flight.md) | Up to eight steps are in flight, in an order that the plan fixes. | A million cells at 4 banks took 4.9 s after the cut-off in place of 7.8. | Holds |
+| [steps-in-flight](steps-in-flight.md) | Up to eight steps are in flight, in an order that the plan fixes. | A million cells at 4 banks took 4.9 s after the cut-off in place of 7.8. | In part. See [screens-and-their-stock](screens-and-their-stock.md) |
 | [cold-sessions](cold-sessions.md) | A cold session keeps only its newest 32 checkpoints. | A further million cells takes 0.7 GiB of disk in place of 4.7. | Holds. It keeps fewer if they span over 1 GiB of stock |
 | [cold-dealers](cold-dealers.md) | A cold dealer at its cap on memory drops the shares that it has sent. | A slow simulated night misses its limit in one run of eight, where it missed it in six. | Holds |
 | [cold-windows](cold-windows.md) | A job can name its window, and the first is planned for a quorum of dealers. | Twice the window saved an eighth, in one pair of runs. | Holds |
-| [screens](screens.md) | In a cold session a gate runs only where opened flags call for it. `concentrated` can have a floor. | Seven banks send half as much for a register of 40,000 groups, and a quarter with a floor. | Holds. A night too large to be warm is cold by itself |
+| [screens](screens.md) | In a cold session a gate runs only where opened flags call for it. `concentrated` can have a floor. | Seven banks send half as much for a register of 40,000 groups, and a quarter with a floor. | In part. See [screens-and-their-stock](screens-and-their-stock.md) |
+| [screens-and-their-stock](screens-and-their-stock.md) | A screen has a longer head start than those inside it. One with stock goes first, and four small steps are in flight. | 26 rounds in place of 32, and no lot after the cut-off for most registers (calculated). | Holds |
 | [bytes-of-the-register](bytes-of-the-register.md) | A cold plan spends layers to save bytes: a deep window, narrow leaves, and the groups' nets from the cells'. | The register's night sends a quarter less, by an estimate that now counts every kind of message. | Holds |
 | [annex](annex.md) | A reader's outputs are opened after the result, under streams that it can check and replace by itself. | An offline reader bears t false dealers, with a part of 3.4 MB in place of 108. | Holds |
 | [kept-bases](kept-bases.md) | A kept array is a base that the annex opens, and an empty fold takes it to the next epoch. | A second question needs no new books. | In part |
@@ -108,7 +110,8 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | --- | --- | --- | --- |
 | [log-commit-rule](log-commit-rule.md) | Most slots are decided without the coin, and the order waits only for the quickest quorum. | A seal takes 0.91 s, against a floor of 0.85 (simulated). | In part. See [log-fates](log-fates.md) |
 | [log-fates](log-fates.md) | A skip is voted on and certified like a block. | With a forker and two deaths, a seal takes 1.3 s in place of 4.0 (simulated). | Holds |
-| [log-encoding](log-encoding.md) | A block names its parents by their lags and one hash. | An empty block has under 300 bytes, where its parents' digests would take 3,200. | Holds |
+| [log-encoding](log-encoding.md) | A block names its parents by their lags and one hash. | An empty block has under 300 bytes, where its parents' digests would take 3,200. | In part. See [log-slow-members](log-slow-members.md) |
+| [log-slow-members](log-slow-members.md) | A member that cannot keep up skips from snapshot to snapshot, and votes by parcels. Rounds and restarts are cheaper among 256. | A bank with a third of the processor that its log needs has a receipt in 7 s, where it had none after 45. | Holds |
 | [log-founding](log-founding.md) | A throwaway log makes the coin's key. | Founding needs only a quorum, and no dealer. | In part |
 | [coin-in-the-lasting-state](coin-in-the-lasting-state.md) | The old ledger fixes the key of the next log's coin. | No night waits for a founding after a change. | Holds |
 | [log-private-chains](log-private-chains.md) | Blocks are small, and long votes travel in parcels. A party avoids blocks with a late history. | Under that attack a vote takes 1.6 s in place of 805 (simulated). | Holds |
@@ -133,6 +136,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [one-port](one-port.md) | A call names its roster in its first connection id. | A change of roster needs no further port. | Holds |
 | [tunnels](tunnels.md) | Links go over TCP, through doors, proxies and gateways, for banks without UDP. | A bank needs no open port on its node's host. The entry says why budgets fell behind gateways. | Holds |
 | [runs-of-losses](runs-of-losses.md) | A path's own runs of losses are no congestion, and parity outlasts them. A crawling uplink is learnt afresh. | Seven banks' night with bursts takes 19 to 23 s, where it took over 130. | Holds |
+| [stalls](stalls.md) | A link tells a host's stalls from a narrow path. | A host that loses half of its time delivers 72 to 99 of 200 Mbit/s, where it delivered 4 to 6. | Holds. Thin links still sink |
 | [gateways-at-once](gateways-at-once.md) | Each gateway is a local address of the node, and all are in use. | A rolling restart leaves six of six links, where it left none. | Holds |
 
 ## Liars and faults
@@ -178,11 +182,12 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [series-in-the-ledger](series-in-the-ledger.md) | The ledger has each series' publications, reviews and version. A night's version is fixed before any order approves it. | One command a day from a secretariat, and no fallback. | Holds |
 | [one-clock](one-clock.md) | The process has one clock, which doubts a jump. | A wrong clock erases no result, and approves no later night. | Holds |
 | [old-releases](old-releases.md) | Release 6's binary converts all older folders, and release 7 takes only release 6's. | About 4,100 fewer lines outside tests, and no flag day, import, trial or hold. | Holds |
-| [switch-gate](switch-gate.md) | A member withholds its vote for a switch in a state that the next release cannot take over. | Four known issues ended. A dead member holds the switch up while a night is kept. | Holds |
+| [switch-gate](switch-gate.md) | A member withholds its vote for a switch in a state that the next release cannot take over. | Four known issues ended. A dead member holds the switch up while a night is kept. | In part. See [release-8-switch](release-8-switch.md) |
+| [release-8-switch](release-8-switch.md) | A package has releases 5 to 8, kept nights' shares stay readable, and the test run tries a night's true size. | No dead bank holds up the switch. | Holds |
 | [empty-nights](empty-nights.md) | A night that nobody files for is passed over, and then lapses. | It leaves no alert on. | Holds |
 | [filers-daily-job](filers-daily-job.md) | Members sign bulletins, from which a filer learns today's night and the listeners. | A filer's night is one command, with no name or address. | Holds |
 | [final-answers](final-answers.md) | One layer doubts the refusals of a node that is catching up. | A new route is covered by default. | Holds |
-| [nights-keep-their-own](nights-keep-their-own.md) | A node works out a night's earlier terms. | No rule of the ledger had to change. | Holds. Past holidays need the ledger |
+| [nights-keep-their-own](nights-keep-their-own.md) | The ledger keeps missed nights, past holidays and each night's publication. | Fixes inside each node had made banks approve different terms. | Holds |
 | [resolving-an-order](resolving-an-order.md) | An order is resolved once, and digests bind the answer to it. | What is stored is what was shown. | Holds |
 
 ## The node: threads, disk and memory
@@ -203,6 +208,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [readers](readers.md) | A part of a result is rendered once, and its readers share it. | 64 readers take a node to about 2 GiB, where eight took it past 4. | Holds |
 | [weighing-before-decoding](weighing-before-decoding.md) | A node counts a job's labels in its encoding, and refuses what its memory cannot hold. | A node of 512 MiB outlives terms of 4,000,000 labels. | Holds |
 | [asking-for-disk](asking-for-disk.md) | Lots are taken as they fit, and a write waits on a full disk. | A cold night of 800,000 cells peaked at 2,851 MiB in place of over 4,399. | Holds |
+| [counting-the-disk](counting-the-disk.md) | The ledger counts what a night's stock takes, and a lot names whom each dealer must seed. | Liars cannot push a night past its charge. A register's night asks for 20.9 GiB in place of 18. | Holds |
 | [sharing-the-spare-disk](sharing-the-spare-disk.md) | Each bank's records and deposits get a share of the spare disk. | By reasoning, t liars take at most three quarters of it. | Holds |
 | [mending-damage](mending-damage.md) | A table's type says whether its damage is mended, and the archive's index has a mirror. | One bad byte seldom stops a node. | Holds |
 
@@ -230,6 +236,7 @@ Every reviewer and tester in these entries is a model. For the shape of the whol
 | [shared-chunks](shared-chunks.md) | The archive's long values share their chunks, and members keep an order's long tables once. | A night no longer stores its catalogue again, and a fixed register needs no publisher. | Holds |
 | [deposits](deposits.md) | A bank states its long tables' length in the log, and their holders cross into the next roster. | Restores after a change of roster lose no order, and a liar's tables take 1 GiB in place of 2. | Holds |
 | [guards-for-secret-keys](guards-for-secret-keys.md) | Each axis says whether a field could be its label, and a key that was respelled is refused. | Of 4,000 lists in cents with a total, one is read, where all were. | Holds |
+| [cleaning-of-keys](cleaning-of-keys.md) | Keys are cleaned by Unicode's case folding, and the terms and the result name the cleaning. | Names match their capitals in every script, and ordinary keys keep their numbers. | Holds |
 | [lasting-names](lasting-names.md) | A layout pins all of a name but its dates and totals. | Another column or sheet is refused. | Holds |
 | [meant-layouts](meant-layouts.md) | A book is filed only if all layouts that its sender may have meant agree. | One rule in place of many cases. | Holds |
 | [jobs-across-midnight](jobs-across-midnight.md) | A daily job's locked folder knows its night, and no night settles a filer's floor. | A retry stays with its night. | Holds |
@@ -268,6 +275,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [review-of-changed-tests](review-of-changed-tests.md) | Tests that were changed after they failed, or with a fix | One check had been loosened to hide a bug, and is strict again. | Three could be stricter |
 | [second-review-of-changed-tests](second-review-of-changed-tests.md) | Tests that were changed with later fixes | A larger estimate of disk had taken the pressure off seven tests, and the history check excused too much. | Strict again, but for the costs of two fixes |
 | [review-of-0-6-1](review-of-0-6-1.md) | Tests and limits that changed in 0.6.1 | Five tests were weaker, and three limits are bugs. | Two tests are strict again. The rest is open |
+| [contradictions-in-the-manual](contradictions-in-the-manual.md) | The 36 places where pages of 0.6.0's manual disagreed | Five promises were too strong, and eight pages were loose. | The pages are mended. Nobody else has read the verdicts |
 | [review-of-release-5-tests](review-of-release-5-tests.md) | Tests that were changed for 0.4.0, and the history check with 17 members | Seven tests were weakened or lost, and none hid a bug. Two stories no longer hold. The check fails on 0.3.0, and found a token that was refused for good as its disk failed. | The seven are strict again, and the refusal is fixed |
 | [review-of-release-6-tests](review-of-release-6-tests.md) | Tests that were changed late for 0.4.0, and for 0.5.0 | Several checks and excuses had outlived their causes. | Most are mended, and the entry names the rest |
 | [review-of-release-7](review-of-release-7.md) | The first changes for 0.6.0, and the tests that changed with them | A bank that had left under release 5 could not start release 7. | Fixed, and the entry names what to watch |
@@ -294,6 +302,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [three-releases](three-releases.md) | Release 7 was timed in turn with 0.5.0 and with the first release. Against 0.5.0, results come 16 to 34% sooner after the cut-off, and a register's night sends 63% less | A record |
 | [first-release](first-release.md) | The first release's figures | A record |
 | [figures-of-release-7](figures-of-release-7.md) | Version 0.6.0 on 100 machines, run by run | A record |
+| [slow-hosts-at-scale](slow-hosts-at-scale.md) | Versions 0.6.1 and 0.7.0 beside stalled hosts, on 25 and 100 machines | A record |
 | [final-figures](final-figures.md) | Version 0.4.0 on 100 machines, run by run | A record |
 | [earlier-figures](earlier-figures.md) | Liars, jitter, cold sessions and MP-SPDZ, with versions 0.2.0 and 0.3.0 | A record |
 | [peers](peers.md) | Side by side with Velox and MP-SPDZ: 2.8 to 5.5 times their rate of multiplication | Measured with the first release only |
