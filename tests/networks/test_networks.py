@@ -54,14 +54,14 @@ def test_a_squid_that_ends_old_connections_breaks_no_link(
     with Sites(root, ["proxy", "proxy", "gateway", "udp"], conditions) as sites:
         books = found(sites, cells=500)
         before = [bank.log.read_text() for bank in sites.banks]
-        began, nights = time.monotonic(), 0
-        while time.monotonic() < began + 2.5 * lifetime_s:
+        began, nights, since = time.monotonic(), 0, [""]
+        # On a busy machine squid ends its connections late.
+        while time.monotonic() < began + 2.5 * lifetime_s or since[0].count("called a door") < 4:
+            assert time.monotonic() < began + PATIENCE, "squid ended too few connections"
             nights += 1
             assert night(sites, books, f"night-{nights}")["exact"]
-        since = [
-            bank.log.read_text()[len(old) :] for bank, old in zip(sites.banks, before, strict=True)
-        ]
-    assert since[0].count("called a door") >= 4
+            logs = zip(sites.banks, before, strict=True)
+            since = [bank.log.read_text()[len(old) :] for bank, old in logs]
     assert not any("link down" in log for log in since)
 
 

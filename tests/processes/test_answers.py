@@ -270,13 +270,14 @@ def test_no_job_denies_a_counted_book_once_its_result_is_discarded(consortium: C
 
 @contextmanager
 def proxy(node: Node, before: Callable[[str, str], object]) -> Iterator[str]:
-    """Gives an address of the node's. It passes each request on that `before` does not refuse."""
+    """Gives an address of the node's. It passes each request on that `before` does not answer."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if refusal := before(self.command, self.path):
-                status, kind, content = 404, "application/json", json.dumps(refusal).encode()
+            if answer := before(self.command, self.path):
+                status = 404 if "code" in answer else 200
+                kind, content = "application/json", json.dumps(answer).encode()
             else:
                 with closing(http.client.HTTPConnection(*node.endpoint())) as line:
                     line.request(self.command, self.path, body, dict(self.headers))
@@ -306,8 +307,10 @@ def proxy(node: Node, before: Callable[[str, str], object]) -> Iterator[str]:
 def test_a_book_that_is_lost_again_and_again_keeps_its_timeout(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     consortium.open("monday", nodes)
-    book, lost = consortium.book("300.00"), {"code": "not-found", "message": "submit again"}
-    with proxy(alder, lambda _, path: "/submissions/" in path and lost) as url:
+    book = consortium.book("300.00")
+    lost = dict.fromkeys(["reason", "refusal", "submission"], None)
+    lost |= {"verdict": "unknown", "next": "resend"}
+    with proxy(alder, lambda _, path: "/verdict" in path and lost) as url:
         assert (
             alder.run("submit", "monday", book, "--url", url, "--timeout", 2).returncode == TIMEOUT
         )

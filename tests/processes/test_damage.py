@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from consortium import PATIENCE, Consortium, Node, each, order, soon, start
-from releases import fail_reads
+from releases import OWN, fail_reads
 from steps import HOUR, await_caught_up, call, everyone, rows, secret_of
 from stored import PAGE, Value, values
 from test_kept import await_kept
@@ -64,7 +64,7 @@ def test_one_value_of_every_table_is_damaged(
 
     if where == "indexes":
         indexes = list((alder.folder / "data").rglob("index"))
-        assert {it.parent.name for it in indexes} >= {"engine", "log", "release-7", "shares"}
+        assert {it.parent.name for it in indexes} >= {"engine", "log", f"release-{OWN}", "shares"}
         for index in indexes:
             damage_every_page(index)
     else:
