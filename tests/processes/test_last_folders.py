@@ -71,7 +71,10 @@ def test_a_register_and_long_orders_come_back_from_chunks_and_deposits(
 ) -> None:
     alder, *others = nodes = unpack_at_its_time(consortium, clock, "seventh-register")
     assert b"~chunk/" in (alder.folder / f"data/archive/release-{OWN - 1}/index").read_bytes()
-    reopen(package, nodes)
+    with pytest.MonkeyPatch.context() as patch:
+        # The test run has nights of these orders' 33,000 cells, and may take ten minutes.
+        patch.setattr("consortium.PATIENCE", 600)
+        reopen(package, nodes)
 
     def owned() -> list[object]:
         orders = [alder.json("schedule", "show", prefix) for prefix in ["long", "lone"]]
