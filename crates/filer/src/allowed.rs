@@ -22,7 +22,7 @@ impl Filer {
 
     fn check_readers(&self, night: &Night) -> Result<(), FilingError> {
         let path = self.allowed_path();
-        let read = || Source::open(&path).and_then(|file| ReaderList::read(&file));
+        let read = || Source::open(&path).and_then(|file| ReaderList::read_saved(&file));
         let allowed = exists(&path)?.then(read).transpose().map_err(|it| Error::file(&path, it))?;
         let allowed = allowed.map_or(Vec::new(), |list| list.0);
         for (reader, gets) in ReaderList::of(night.plan().job()).0 {

@@ -71,14 +71,10 @@ pub(crate) fn as_text(label: &str) -> Cow<'_, str> {
 }
 
 /// The label that [`as_text`] has written so.
-pub(crate) fn unguarded(text: &str) -> Cow<'_, str> {
-    if !text.contains('\'') {
-        return text.into();
-    }
+pub(crate) fn unguarded(text: &str) -> String {
     parts(text)
         .map(|part| part.strip_prefix('\'').filter(|rest| runs(rest)).unwrap_or(part))
-        .collect::<String>()
-        .into()
+        .collect()
 }
 
 fn parts(label: &str) -> impl Iterator<Item = &str> {

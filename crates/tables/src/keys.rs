@@ -12,27 +12,19 @@ use crate::{
     words::is_currency,
 };
 use foldhash::{HashMap, HashSet};
-use std::{
-    borrow::Cow,
-    cell::{Cell, OnceCell},
-};
+use std::cell::{Cell, OnceCell};
 use tidewater_program::label_fault;
 use unicode_normalization::UnicodeNormalization;
 
-/// The current row's identifier in a column, which defines or repeats a label. A saved table has an apostrophe before
-/// `-100bp`, which is no part of it.
-pub(crate) fn new_label<'a>(
-    rows: &'a Rows,
-    column: usize,
-    axis: &str,
-) -> Result<Cow<'a, str>, Error> {
+/// The current row's identifier in a column, which defines or repeats a label.
+pub(crate) fn new_label<'a>(rows: &'a Rows, column: usize, axis: &str) -> Result<&'a str, Error> {
     let label = rows.field(column);
     if label.is_empty() {
         Err(rows.error(format!("the {axis} is blank; fill it in, or remove a row of totals")))
     } else if let Some(fault) = label_fault(label) {
         Err(rows.error(format!("the {axis} {fault}")))
     } else {
-        Ok(unguarded(label))
+        Ok(label)
     }
 }
 
@@ -44,8 +36,6 @@ pub(crate) struct Keys<'a> {
 
 struct KeyAxis<'a> {
     name: &'a str,
-    /// Whether its column is a public table's, whose labels are read as [new ones](new_label) are.
-    is_public: bool,
     positions: Positions<'a>,
 }
 
@@ -194,7 +184,6 @@ impl KeyAxis<'_> {
     fn place(&self, rows: &Rows, column: usize) -> Option<usize> {
         match &self.positions {
             Positions::Secret(listing) => listing.place(rows, column).ok(),
-            _ if self.is_public => self.find(&unguarded(rows.field(column))),
             _ => self.find(rows.field(column)),
         }
     }
@@ -245,8 +234,7 @@ impl<'a> Keys<'a> {
         sheet: &Sheet,
         first_column: usize,
     ) -> Result<Self, Error> {
-        let mut keys = Self { first_column, ..Self::of_input(axes, labels) };
-        keys.axes.iter_mut().for_each(|axis| axis.is_public = true);
+        let keys = Self { first_column, ..Self::of_input(axes, labels) };
         if keys.len() > MAX_ENTRIES {
             let cause =
                 format!("an array over {axes:?} is past the limit of {MAX_ENTRIES} entries");
@@ -265,7 +253,7 @@ impl<'a> Keys<'a> {
                     ..Index::default()
                 })),
             };
-            KeyAxis { name, is_public: false, positions }
+            KeyAxis { name, positions }
         };
         Self { first_column: 0, axes: axes.iter().map(axis).collect() }
     }
@@ -336,7 +324,7 @@ impl<'a> Keys<'a> {
         }
         self.check_shown(rows)?;
         let is_in_place = decimal::is_number(rows.field(rows.sheet.places.len() - 1));
-        Err(rows.error(axis.unknown(&new_label(rows, column, axis.name)?, is_in_place)))
+        Err(rows.error(axis.unknown(new_label(rows, column, axis.name)?, is_in_place)))
     }
 
     /// Refuses a workbook's number that is stored as one label, such as `1.1`, and shown as another.

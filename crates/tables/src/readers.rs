@@ -2,6 +2,7 @@
 
 use crate::{
     Error, Field, Grid, Source,
+    grid::unguarded,
     keys::new_label,
     roles::check_roles,
     rows::Rows,
@@ -38,7 +39,7 @@ impl ReaderList {
         }
         let mut list = Vec::<(Reader, _)>::new();
         sheet.rows().each(|rows| {
-            let name = new_label(rows, 0, COLUMNS[0])?.into_owned();
+            let name = new_label(rows, 0, COLUMNS[0])?.to_owned();
             let Ok(key) = rows.field(1).parse::<ReaderKey>() else {
                 let cause = "the key is not the 256 hexadecimal digits that `reader init` gave";
                 return Err(rows.error(cause));
@@ -65,6 +66,13 @@ impl ReaderList {
             Ok(())
         })?;
         Ok(Self(list))
+    }
+
+    /// Reads a file that [`to_csv`](crate::to_csv) has made of a list, and that nobody else has written.
+    pub fn read_saved(file: &Source) -> Result<Self, Error> {
+        let mut list = Self::read(file)?;
+        list.0.iter_mut().for_each(|(reader, _)| reader.name = unguarded(&reader.name));
+        Ok(list)
     }
 
     /// The list of a job's readers.

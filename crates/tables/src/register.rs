@@ -31,7 +31,7 @@ pub(crate) fn read(texts: &[Text], is_alone: bool) -> Result<Vec<Filer>, Error> 
     let mut keys = BTreeSet::new();
     let mut register = Vec::new();
     sheet.rows().each(|rows| {
-        let name = new_label(rows, 0, FILER_AXIS)?.into_owned();
+        let name = new_label(rows, 0, FILER_AXIS)?.to_owned();
         let Ok(key) = rows.field(1).parse::<PublicKey>() else {
             return Err(
                 rows.error("the key is not the 64 hexadecimal digits that `filer init` gave")

@@ -214,7 +214,7 @@ fn each_level_writes_its_columns() {
 
 #[test]
 fn no_identifier_is_written_as_a_formula() {
-    let catalogue = "cell,group,limit\n=1+1,g,0\n''=1+1,g,0\n@x,g,0\n-x,g,0\n'x,g,0\na=b,g,0\n";
+    let catalogue = "cell,group,limit\n=1+1,g,0\n'=1+1,g,0\n@x,g,0\n-x,g,0\n'x,g,0\na=b,g,0\n";
     let tables = result(catalogue, Disclosure::Alerts, [None, None, None, Some(vec![0; 6])]);
     assert_eq!(
         csv(&tables)[1],
