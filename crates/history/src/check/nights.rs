@@ -152,7 +152,8 @@ impl<'a> Night<'a> {
         });
         let certified = &self.result.certificate.statement.outcome;
         let seats = (!self.filers_marked.is_empty()).then(|| numbers(&self.result.seats));
-        let exact = outcome_digest(&self.statuses, &columns, seats.as_ref());
+        let exact =
+            outcome_digest(&self.statuses, &columns, seats.as_ref(), self.job() == Job::Keys);
         report.expect(Certificates, exact == *certified, || {
             format!("{name}: the certificate is not for the exact result")
         });

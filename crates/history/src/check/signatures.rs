@@ -115,7 +115,7 @@ pub(super) fn transfer_digest(said: &Transfer) -> String {
 
 /// An abandoned session's outcome has no banks and no outputs.
 pub(super) fn is_abandoned(said: &Verdict) -> bool {
-    said.outcome == outcome_digest(&[], &[], None)
+    said.outcome == outcome_digest(&[], &[], None, false)
 }
 
 /// The digest of a night's name, program, catalogue and manner.
@@ -154,6 +154,7 @@ pub(super) fn outcome_digest(
     statuses: &[usize],
     columns: &[Column],
     seats: Option<&Vec<Option<i128>>>,
+    has_keys: bool,
 ) -> String {
     let outputs = columns.iter().map(|Column { table, name, places, values }| {
         let axes = match *table {
@@ -167,7 +168,10 @@ pub(super) fn outcome_digest(
         (name, axes, places, is_private, values)
     });
     let seats = seats.map(|values| (SEATS.to_owned(), Vec::new(), &0, false, values));
-    digest("outcome", &(statuses, outputs.chain(seats).collect::<Vec<_>>()))
+    // A result with secret keys says that they had the second cleaning.
+    let second = vec![Some(2)];
+    let cleaning = has_keys.then(|| ("digest of keys".to_owned(), Vec::new(), &0, false, &second));
+    digest("outcome", &(statuses, outputs.chain(cleaning).chain(seats).collect::<Vec<_>>()))
 }
 
 /// The members' keys, and the fingerprint that every signature binds.
