@@ -20,12 +20,13 @@ A bank files one number for a key, so matching is an equivalence. If `12-345` an
 
 | Option | For | Against | |
 | --- | --- | --- | --- |
-| Drop all punctuation, as before | A sort code or a tax number matches with and without it | Dates and counters of varying width fall together | Lost |
+| Drop all punctuation, as before | A sort code or a tax number matches with and without it | Dates and counters of varying width fall together | **Chosen** in the end |
 | Keep every break between digits | No two groupings fall together | `01-23-46` would newly miss `012346`, in silence, against the guide's promise. A seller could hide a second financing with one dash | Lost |
 | Pad single digits with a zero | `2030-1-15` would match `2030-01-15` | `20-3007` would newly match `2030/7` | Lost |
-| Keep the breaks around a single digit between other digits | Such a digit shows that the widths vary. Check digits and thousands stand at the ends, and still match | `2030-1-15` no longer matches `2030115` | **Chosen** |
+| Keep the breaks around a single digit between other digits | We took such a digit to show that the widths vary. Check digits and thousands stand at the ends, and still match | `12345678-1-23` misses `12345678123` in silence, and two dashes hide a second financing | Built, and [undone](bugs/keys-one-digit-hides-a-match.md) |
+| Keep breaks only where the digits read as a date | Tax and telephone numbers would still match | `INV-2030-1-15` would newly miss `INV-2030115`, so a seller could still hide any number that starts like a year | Lost |
 
-One book can show more than one key can. If it has both `12-345` and `123-45`, their rows are set aside with a warning, where their amounts were added up. Between two banks that pair stays one key, which is a row of the limits.
+One book can show more than one key can. If it has both `12-345` and `123-45`, their rows are set aside with a warning, where their amounts were added up. Between two banks that pair stays one key, which is known issue 231. A lender can look into a false hit, but nobody sees a miss.
 
 ## No night mixes two cleanings
 

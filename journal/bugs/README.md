@@ -931,6 +931,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [keys-name-outside-a-table-of-codes](keys-name-outside-a-table-of-codes.md) | A plain name outside a table of coded keys was left out |
 | [keys-numbers-stayed-on-a-stack](keys-numbers-stayed-on-a-stack.md) | The numbers of secret keys stayed on a node's stacks |
 | [keys-on-a-further-sheet](keys-on-a-further-sheet.md) | Secret keys on a further sheet or above the header were left out |
+| [keys-one-digit-hides-a-match](keys-one-digit-hides-a-match.md) | A key with a group of one digit missed its plain form |
 | [keys-parts-joined-with-a-slash](keys-parts-joined-with-a-slash.md) | A key of two parts was written so that it read back as another |
 | [keys-register-loses-names](keys-register-loses-names.md) | `reader label` left out names on a further sheet or above the header |
 | [keys-total-row-becomes-a-key](keys-total-row-becomes-a-key.md) | A row of totals became a secret key |

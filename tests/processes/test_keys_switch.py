@@ -8,8 +8,8 @@ from test_readers import admit, listen
 from test_staging_readiness import found_on_the_last_release
 
 BOOKS = [
-    "party,amount\nDeniz,4\n2030-1-15,7\n",
-    "party,amount\nDENİZ,600\n2030-11-5,1\n",
+    "party,amount\nDeniz,4\nข้าว,7\n",
+    "party,amount\nDENİZ,600\nขาว,1\n",
     "party,amount\n",
     "party,amount\n",
 ]
@@ -40,14 +40,14 @@ def test_each_night_has_one_cleaning_and_is_labelled_by_it(
     def totals(night: str) -> list[str]:
         return alder.ok("result", night, "--table", "parties", "--book", books[0]).split()[1:]
 
-    assert totals("before") == ["alder,Deniz,4", "alder,2030-1-15,8"]
-    assert totals("across") == ["alder,Deniz,604", "alder,2030-1-15,7"]
+    assert totals("before") == ["alder,Deniz,4", "alder,ข้าว,8"]
+    assert totals("across") == ["alder,Deniz,604", "alder,ข้าว,7"]
     assert alder.answer("result", "before", "--book", books[1]).returncode == INVALID
     assert alder.json("verify", proof, "--book", books[0])["counted"]
     alder.ok("submit", "before", books[0])
 
-    register = consortium.write("register.csv", "party\n2030/1/15\nDENİZ\n")
-    for night, name in [("before", "2030/1/15"), ("across", "DENİZ")]:
+    register = consortium.write("register.csv", "party\nข่าว\nDENİZ\n")
+    for night, name in [("before", "ข่าว"), ("across", "DENİZ")]:
         told = consortium.root / night
         supervisor.ok("reader", "fetch", night, "--out", told, "--via", via, "--wait")
         named = supervisor.ok("reader", "label", told, register).split()[1:]

@@ -11,9 +11,6 @@ use unicode_normalization::{
 };
 use unicode_properties::{GeneralCategory as Category, UnicodeGeneralCategory};
 
-/// Stands on both sides of a single digit between other digits.
-const BREAK: char = '-';
-
 /// How a night's secret keys are cleaned.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Cleaning {
@@ -43,16 +40,6 @@ impl Cleaning {
                 }
             }
             Self::Released => released::push_cleaned(part, key),
-        }
-        &key[start..]
-    }
-
-    /// The same for an LEI or an IBAN, whose length is fixed, so that no break in it says anything.
-    pub(super) fn push_code<'a>(self, part: &str, key: &'a mut String) -> &'a str {
-        let start = key.len();
-        if self.push_text(part, key).contains(BREAK) {
-            let broken = key.split_off(start);
-            key.extend(broken.split(BREAK));
         }
         &key[start..]
     }
@@ -124,30 +111,21 @@ fn goes_with_case(letter: char, mark: char) -> bool {
     matches!(letter, '\u{370}'..='\u{3ff}') || (letter, mark) == ('I', '\u{307}')
 }
 
-/// Keeps digits, letters and the letters' marks.
-///
-/// A single digit between other digits keeps its breaks too. It shows that the groups vary in length, so that
-/// `2030-1-15` is not `2030-11-5`. Other breaks may be mere print, as in `01-23-46`.
+/// Keeps digits, letters and the letters' marks. Any break may be mere print, as in `12345678-1-23`.
 fn keep(folded: &str, key: &mut String) {
-    let (mut letter, mut is_after_gap) = (None, false);
-    // How many of the last digits in a row were each parted from the next, if the key ends in a digit.
-    let mut breaks = None;
+    let mut letter = None;
     for own in folded.chars() {
         match Role::of(own) {
             Role::Letter(own) => {
                 key.push(own);
-                (letter, breaks) = (Some(own), None);
+                letter = Some(own);
             }
             Role::Digit(own) => {
-                breaks = Some(breaks.filter(|_| is_after_gap).map_or(0, |count| count + 1));
-                if breaks == Some(2) {
-                    key.insert(key.len() - 1, BREAK);
-                }
-                key.extend((breaks >= Some(2)).then_some(BREAK).into_iter().chain([own]));
-                (letter, is_after_gap) = (None, false);
+                key.push(own);
+                letter = None;
             }
             Role::Mark => key.extend(letter.filter(|it| !goes_with_case(*it, own)).map(|_| own)),
-            Role::Separator => (letter, is_after_gap) = (None, true),
+            Role::Separator => letter = None,
             Role::Invisible => {}
         }
     }

@@ -175,10 +175,7 @@ impl Cleaned {
         for (at, part) in parts.enumerate() {
             key.extend((at > 0).then_some(DIVIDER));
             let is_code = at == 0 && kind != KeyKind::Text;
-            let cleaned = match is_code {
-                true => cleaning.push_code(part, &mut key),
-                false => cleaning.push_text(part, &mut key),
-            };
+            let cleaned = cleaning.push_text(part, &mut key);
             if is_missing(part) || matches!(cleaned, "" | "NA" | "NONE") {
                 return Err(KeyFlaw::Missing);
             } else if is_float(part) {
