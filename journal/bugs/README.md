@@ -926,6 +926,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [keys-drive-the-terminal](keys-drive-the-terminal.md) | A secret key's control codes reached the terminal |
 | [keys-floats-pass](keys-floats-pass.md) | Some floats passed as secret keys |
 | [keys-footer-skip-drops-rows](keys-footer-skip-drops-rows.md) | `--footer skip` dropped the last secret keys if their amounts were faulty |
+| [keys-layout-refuses-a-short-number](keys-layout-refuses-a-short-number.md) | One padded key in a layout's sample had every shorter number refused |
 | [keys-lose-all-their-zeros](keys-lose-all-their-zeros.md) | Keys that had all lost their leading zeros missed in silence |
 | [keys-lose-what-their-format-shows](keys-lose-what-their-format-shows.md) | A workbook's key lost the zeros and letters that its format shows |
 | [keys-name-outside-a-table-of-codes](keys-name-outside-a-table-of-codes.md) | A plain name outside a table of coded keys was left out |

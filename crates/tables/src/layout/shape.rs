@@ -90,7 +90,7 @@ impl Shape {
         self.total_lines = alike(counts).filter(|_| options.footer.is_some());
         self.note_lines = seen.iter().filter_map(|own| own.note_lines).max();
         let parts = seen.iter().map(|own| &own.key_digits).find(|parts| !parts.is_empty());
-        let width = |part: &Digits| part.width.filter(|_| part.fewest == part.width).unwrap_or(0);
+        let width = |part: &Digits| part.width.unwrap_or(0);
         self.key_digits = parts.into_iter().flatten().map(width).collect();
     }
 

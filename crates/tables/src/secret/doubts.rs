@@ -176,14 +176,17 @@ impl Forms {
 /// How long one part of a book's keys is, where it has only digits.
 #[derive(Clone, Copy)]
 pub(crate) struct Digits {
-    /// The one width, if zeros make that up in some keys.
+    /// The width of every key, if zeros make that up in some.
     pub width: Option<usize>,
+    /// The least length, unless a key shows that the book has kept its zeros.
     pub fewest: Option<usize>,
 }
 
 /// What all keys have in one of their parts.
 struct Part {
     has_only_dates: bool,
+    /// The one width of those that are digits, if zeros make that up in some.
+    width: Option<usize>,
     digits: Digits,
 }
 
@@ -198,18 +201,22 @@ impl Part {
                 Form::Date | Form::Other => true,
             })
         };
-        let lengths = forms.clone().filter_map(|form| match form {
+        let width = padded.filter(fits);
+        let lengths = forms.clone().map(|form| match form {
             Form::Padded(len) | Form::Digits(len) | Form::Number(len) => Some(len),
             Form::Date | Form::Other => None,
         });
-        let digits = Digits { width: padded.filter(fits), fewest: lengths.min() };
-        Self { digits, has_only_dates: forms.all(|form| form == Form::Date) }
+        let digits = Digits {
+            width: width.filter(|_| lengths.clone().all(|len| len == width)),
+            fewest: lengths.flatten().min().filter(|_| padded.is_none()),
+        };
+        Self { width, digits, has_only_dates: forms.all(|form| form == Form::Date) }
     }
 
     fn flaw(&self, form: Form) -> Option<KeyFlaw> {
         match form {
             Form::Date if !self.has_only_dates => Some(KeyFlaw::Dated),
-            Form::Number(len) if self.digits.width.is_some_and(|width| len < width) => {
+            Form::Number(len) if self.width.is_some_and(|width| len < width) => {
                 Some(KeyFlaw::Unpadded)
             }
             _ => None,

@@ -416,6 +416,16 @@ fn only_the_sender_can_say_that_a_name_and_a_number_are_a_note() {
 }
 
 #[test]
+fn a_layout_takes_another_sellers_short_number() {
+    let book =
+        |keys: [&str; 2]| format!("party,amount\n{},70.25\n{},3.10\n", keys[0], keys[1]).into();
+    let (_, read) = laid_out(book(["Acme|INV-1001", "Zenith|00123"]), "");
+    assert_eq!(read(book(["Acme|INV-1002", "Gamma|877"])), Ok(()));
+    let (_, read) = laid_out(book(["Zenith|00122", "Zenith|00123"]), "");
+    assert_eq!(read(book(["Zenith|00124", "Gamma|877"])), Ok(()));
+}
+
+#[test]
 fn a_layout_refuses_keys_that_have_all_lost_their_zeros() {
     for (seller, line) in [("", "key-digits = 6\n"), ("Acme|", "key-digits = 0|6\n")] {
         let book = |keys: [&str; 2]| {
