@@ -895,6 +895,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [consent-query-judged-on-blanks](consent-query-judged-on-blanks.md) | A daily query that named each bank's positions depended "on no bank's input" |
 | [consent-tables-of-ones](consent-tables-of-ones.md) | Made-up tables of ones hid an output |
 | [consent-top-picks-the-absent-bank](consent-top-picks-the-absent-bank.md) | `top` picked the bank that had missed another night |
+| [consent-totals-over-peer-pick-a-bank](consent-totals-over-peer-pick-a-bank.md) | Two totals over `peer` showed a named bank's figure |
 | [corrected-clock-revoked-tokens](corrected-clock-revoked-tokens.md) | Putting a slow clock right revoked valid tokens |
 | [counted-correction-was-too-late](counted-correction-was-too-late.md) | A filer was told that its counted correction was too late |
 | [crash-and-rotation-looked-like-tampering](crash-and-rotation-looked-like-tampering.md) | A crash and a rotation made an honest audit log fail for good |

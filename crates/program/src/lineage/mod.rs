@@ -224,6 +224,8 @@ impl Lineage {
     /// A product.
     fn times(self, other: Self) -> Self {
         let mut product = self.plus(other);
+        // Until filers' rows are added up, what is heard in one is that filer's alone.
+        let is_of_several = product.pooled || product.filers;
         for (axis, strand) in product.along.iter_mut().enumerate() {
             let (a, b) = (self.along[axis], other.along[axis]);
             let either = |acts: fn(Strand, Strand) -> bool| acts(a, b) || acts(b, a);
@@ -231,6 +233,7 @@ impl Lineage {
             strand.weighted_by_name |= either(|a, b| a.named && b.has_figures());
             strand.chosen |= either(|a, b| a.asked && (b.own || b.heard));
             strand.voted |= either(|a, b| a.heard && b.own);
+            strand.voted |= a.heard && b.heard && is_of_several;
             if a.own && b.own {
                 strand.bins |= product.axes & !strand.varies;
             }

@@ -228,6 +228,35 @@ fn a_flag_or_a_count_by_which_a_bank_can_probe_another_needs_consent() {
 }
 
 #[test]
+fn totals_over_peer_that_weight_each_other_need_consent() {
+    let head = "input owes[peer]: integer in 0 .. 1000
+                let named = sum(swap(choice), peer)  let debt = sum(swap(owes), peer)";
+    for output in [
+        "output o: integer = sum(named * debt)",
+        "output o: integer = sum(sum(choice, bank) * sum(owes, bank))",
+        "output o: integer = sum(named * sum(swap(choice * x), peer))",
+        "output o: integer = sum(named * debt) > 500",
+        "output o: integer = sum(named > 0 and debt > 500)",
+        "output o: integer = sum(debt > 500)",
+        "output o: integer = sum(debt * debt)",
+        "output o: integer = max(named * debt, bank)",
+        "output o: integer = max(debt, bank)",
+        "private output o[bank]: integer = sum(named * debt)",
+        "output o: integer = sum(x) when sum(named * debt) > 500",
+    ] {
+        assert_eq!(plan_of(&format!("{head}  {output}")).unaggregated(), ["o"], "{output}");
+    }
+    for output in [
+        "output o: integer = sum(named + 2 * debt)",
+        "output o: integer = sum(choice * owes)",
+        "output o: integer = sum(owes > 500)",
+        "output o: integer = sum(named) * sum(debt)",
+    ] {
+        assert_eq!(plan_of(&format!("{head}  {output}")).unaggregated(), [""; 0], "{output}");
+    }
+}
+
+#[test]
 fn gridlock_and_contagion_need_no_consent_only_as_they_ship_with_any_numbers() {
     for (_, source) in EXAMPLES.iter().filter(|it| ["gridlock", "contagion"].contains(&it.0)) {
         let warnings = plan(job(source), 7).warnings();
