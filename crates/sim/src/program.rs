@@ -145,6 +145,8 @@ impl Program {
             (self.screens, a.iter().map(|&a| (a > 2).then(|| leading_digit(37 * a))).collect()),
             (self.private, (0..books.len()).map(own).collect()),
             (self.keys, (0..books.len()).map(met).collect()),
+            // A result with secret keys says that they had the second cleaning.
+            (self.keys, vec![Some(2)]),
         ];
         parts.into_iter().filter(|(on, _)| *on).map(|(_, values)| values).collect()
     }
