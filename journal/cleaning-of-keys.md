@@ -26,7 +26,7 @@ A bank files one number for a key, so matching is an equivalence. If `12-345` an
 | Keep the breaks around a single digit between other digits | We took such a digit to show that the widths vary. Check digits and thousands stand at the ends, and still match | `12345678-1-23` misses `12345678123` in silence, and two dashes hide a second financing | Built, and [undone](bugs/keys-one-digit-hides-a-match.md) |
 | Keep breaks only where the digits read as a date | Tax and telephone numbers would still match | `INV-2030-1-15` would newly miss `INV-2030115`, so a seller could still hide any number that starts like a year | Lost |
 
-One book can show more than one key can. If it has both `12-345` and `123-45`, their rows are set aside with a warning, where their amounts were added up. Between two banks that pair stays one key, which is known issue 231. A lender can look into a false hit, but nobody sees a miss.
+We also set both rows aside if one book had `12-345` and `123-45`, and [undid that too](bugs/keys-two-prints-are-set-aside.md). So that pair stays one key, which is known issue 231. A lender can look into a false hit, but nobody sees a miss.
 
 ## No night mixes two cleanings
 

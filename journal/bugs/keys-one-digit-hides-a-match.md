@@ -5,4 +5,4 @@
 - **Cause.** The new cleaning kept the breaks around a single digit, to tell `2030-1-15` from `2030-11-5`. But numbers of a fixed width have such groups too, and a seller can write one at will.
 - **Fix.** That rule is gone. [Any rule](../cleaning-of-keys.md#punctuation-between-digits) that keeps a break makes some spelling miss its plain form.
 - **Test.** `no_punctuation_between_digits_hides_a_match`.
-- **Cost.** The two days are one key between banks again, which is known issue 231. Within one book they are set aside with a warning.
+- **Cost.** The two days are one key again, which is known issue 231.

@@ -14,7 +14,7 @@ pub const MOST_NUMBER: i128 = (1 << 60) - 2;
 /// Names the way in which a bank cleans its keys before it hashes them. It is a digest of what becomes of each
 /// character, and a test of the crate that reads books holds it to that. A night's terms cover it, so banks that would
 /// clean otherwise share no night.
-pub const CLEANING: &str = "f0e7314b43873a2b304fea89c0a65b4410e230a1afc9a7f29c2870d9873a5799";
+pub const CLEANING: &str = "fbe8da52c3501f128342e75bda8897465507955ecf9303b140e5e7e8dc36106f";
 
 /// The private output that hands each bank the digest of its list back. No program can name it.
 pub const LIST_DIGEST: &str = "digest of keys";

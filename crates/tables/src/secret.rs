@@ -27,7 +27,6 @@ use crate::{
     sheet::Sheet,
     source::LineCounter,
 };
-use cleaning::digit_breaks;
 use doubts::Forms;
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::{IndexMap, map::Entry};
@@ -110,7 +109,7 @@ impl Listing {
         let mut found = IndexMap::<i128, (Cleaned, usize), RandomState>::default();
         let (mut spellings, mut placed) = (Vec::<String>::new(), Vec::new());
         let (mut flawed, mut excess) = (HashMap::default(), None);
-        let (mut forms, mut groupings) = (Forms::default(), HashMap::default());
+        let mut forms = Forms::default();
         for (input, sheets) in inputs.iter().zip(tables) {
             let Some(column) = column_of(axis, input) else { continue };
             for sheet in sheets {
@@ -125,16 +124,6 @@ impl Listing {
                             flawed.extend(
                                 [first.get().0.clone(), key].map(|it| (it, KeyFlaw::Collides)),
                             );
-                        }
-                        Entry::Occupied(first) if rule.may_be_regrouped() => {
-                            let both = [&*spellings[first.index()], rows.field(column)];
-                            for own in
-                                both.map(digit_breaks).into_iter().filter(|it| !it.is_empty())
-                            {
-                                if *groupings.entry(*first.key()).or_insert(own.clone()) != own {
-                                    flawed.insert(key.clone(), KeyFlaw::Regrouped);
-                                }
-                            }
                         }
                         Entry::Occupied(_) => {}
                         Entry::Vacant(_) if is_full => {
@@ -225,7 +214,7 @@ impl Listing {
 
     /// Whether a row with this flaw is set aside, whatever the options say.
     pub fn excuses(&self, flaw: KeyFlaw) -> bool {
-        matches!(flaw, KeyFlaw::Missing | KeyFlaw::Collides | KeyFlaw::Regrouped)
+        matches!(flaw, KeyFlaw::Missing | KeyFlaw::Collides)
             || (self.was_filed && flaw.is_of_a_row())
     }
 

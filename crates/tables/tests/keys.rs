@@ -121,14 +121,15 @@ fn two_days_without_their_zeros_are_two_keys() {
 }
 
 #[test]
-fn keys_that_differ_only_in_where_their_punctuation_stands_are_not_added_up() {
+fn two_prints_of_a_key_in_one_book_still_match_another_banks() {
     let plan = plan("3");
-    let book = read(&plan, "12345,1\n12-345,20\nZENITH,7\n123-45,300\n").unwrap();
-    let warnings = &book.totals[0].warnings;
-    assert!(warnings.len() == 3 && warnings.iter().all(|it| it.contains("where its punctuation")));
-    assert_eq!(labelled(&plan, &[book]), "bank,party,total\nbank-000,ZENITH,7\n");
-    let book = read(&plan, "12345,1\n12-345,20\n12/345,300\n123 45,4\n").unwrap();
-    assert_eq!(labelled(&plan, &[book]), "bank,party,total\nbank-000,12345,325\n");
+    for prints in
+        [["12.345.678/0001-95", "12345678/0001-95"], ["1234-5678000195", "12345-678000195"]]
+    {
+        let own = format!("{},1\n{},20\n", prints[0], prints[1]);
+        let books = [&*own, "12345678000195,300\n"].map(|rows| read(&plan, rows).unwrap());
+        assert!(labelled(&plan, &books).ends_with("bank-001,12345678000195,321\n"));
+    }
 }
 
 #[test]

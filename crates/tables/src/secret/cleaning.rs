@@ -131,22 +131,6 @@ fn keep(folded: &str, key: &mut String) {
     }
 }
 
-/// After how many of its digits a spelling has punctuation that a further digit follows. Spaces are only print.
-pub(super) fn digit_breaks(spelling: &str) -> Vec<usize> {
-    let (mut breaks, mut digits) = (Vec::new(), 0);
-    let (mut is_after_digit, mut is_parted) = (false, false);
-    for own in spelling.chars().filter(|it| !it.is_whitespace()) {
-        if own.is_ascii_digit() {
-            breaks.extend((is_after_digit && is_parted).then_some(digits));
-            (digits, is_after_digit, is_parted) = (digits + 1, true, false);
-        } else {
-            is_after_digit &= !own.is_alphanumeric() && own != super::DIVIDER;
-            is_parted = true;
-        }
-    }
-    breaks
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

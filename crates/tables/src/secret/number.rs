@@ -44,8 +44,6 @@ fn with_length(hash: Sha256, text: &str) -> Sha256 {
 pub(crate) enum KeyFlaw {
     Missing,
     Collides,
-    /// Like `12-345` beside `123-45`. Both would match another bank's `12345`.
-    Regrouped,
     Invalid(KeyKind),
     /// A spreadsheet has taken it for a number, and changed it.
     Respelled,
@@ -66,10 +64,6 @@ impl KeyFlaw {
         match self {
             Self::Missing => "or a part of it is blank, or says that there is none",
             Self::Collides => "has the same hash as another in this book, in this session only",
-            Self::Regrouped => {
-                "differs from another in this book only in where its punctuation stands; spell both \
-                 alike, or if they are two, have all banks divide such keys with |"
-            }
             Self::Invalid(KeyKind::Iban) => "is no IBAN, or its check digits are wrong",
             Self::Invalid(_) => "is no LEI, or its check digits are wrong",
             Self::Respelled => {
@@ -113,13 +107,6 @@ impl KeyFlaw {
 pub(crate) struct KeyRule {
     pub kind: KeyKind,
     pub cleaning: Cleaning,
-}
-
-impl KeyRule {
-    /// Whether two spellings of one key may be two keys. Check digits would tell those apart.
-    pub fn may_be_regrouped(self) -> bool {
-        self.kind == KeyKind::Text && self.cleaning == Cleaning::Present
-    }
 }
 
 /// A key's [cleaned](Cleaning) parts, with the divider between them.
