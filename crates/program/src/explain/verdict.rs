@@ -104,7 +104,7 @@ pub(super) fn judge(job: &Job, compiled: impl IntoIterator<Item = Shown>) -> Vec
     all
 }
 
-/// Whether a program is one of the two examples that follow debts from bank to bank, with any numbers.
+/// Whether a program is one of the two examples that follow debts from bank to bank, with any sizes and bounds.
 ///
 /// A bank that invents a debt tests its creditor in those, as it must in any such model. They show only a few counts and
 /// flags, and need no consent. No rule on a program's form tells them from one that is made for such tests.

@@ -36,18 +36,37 @@ pub(crate) fn parse(source: &str) -> Result<Vec<Statement>, Error> {
     Ok(statements)
 }
 
-/// Whether two programs differ at most in their numbers, their comments and the lines that compute nothing.
+/// Whether two programs differ at most in their comments, the lines that compute nothing, and the numbers of their
+/// declarations and of `repeat`.
 pub(crate) fn have_one_outline(one: &str, other: &str) -> bool {
     fn outline(source: &str) -> Option<Vec<Option<Token<'_>>>> {
         use StatementKind::{AllowLookalikes, Currency, Window};
         let mut settings = parse(source).ok()?;
+        let formulas = formulas_of(&settings);
         settings.retain(|it| matches!(it.kind, AllowLookalikes | Currency(_) | Window(_)));
         let mut tokens = tokens(source).ok()?;
         tokens.retain(|own| settings.iter().all(|it| !it.span.contains(&own.span.start)));
-        let word = |own: &PlacedToken<'_>| !matches!(own.token, Token::Number(_));
-        Some(tokens.iter().map(|own| word(own).then_some(own.token)).collect())
+        let is_fixed = |own: &PlacedToken<'_>| {
+            !matches!(own.token, Token::Number(_))
+                || formulas.iter().any(|it| it.contains(&own.span.start))
+        };
+        Some(tokens.iter().map(|own| is_fixed(own).then_some(own.token)).collect())
     }
     outline(one).is_some_and(|own| outline(other) == Some(own))
+}
+
+/// Where these statements compute their values.
+fn formulas_of(statements: &[Statement]) -> Vec<Span> {
+    let mut spans = Vec::new();
+    for Statement { kind, span, .. } in statements {
+        match kind {
+            StatementKind::Axis(_) | StatementKind::Param(_) | StatementKind::Input(_) => {}
+            StatementKind::Repeat(_, body) => spans.extend(formulas_of(body)),
+            StatementKind::Output(output) => spans.push(output.value.span.start..span.end),
+            _ => spans.push(span.clone()),
+        }
+    }
+    spans
 }
 
 /// Every label that a program has in quotes.

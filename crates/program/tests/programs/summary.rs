@@ -241,7 +241,7 @@ fn totals_over_peer_that_weight_each_other_need_consent() {
         "output o: integer = sum(debt * debt)",
         "output o: integer = max(named * debt, bank)",
         "output o: integer = max(debt, bank)",
-        "private output o[bank]: integer = sum(named * debt)",
+        "private output o[bank]: integer = sum(named * debt) + x",
         "output o: integer = sum(x) when sum(named * debt) > 500",
     ] {
         assert_eq!(plan_of(&format!("{head}  {output}")).unaggregated(), ["o"], "{output}");
@@ -257,7 +257,13 @@ fn totals_over_peer_that_weight_each_other_need_consent() {
 }
 
 #[test]
-fn gridlock_and_contagion_need_no_consent_only_as_they_ship_with_any_numbers() {
+fn gridlock_needs_consent_with_another_number_in_a_formula() {
+    let (_, source) = EXAMPLES.iter().find(|it| it.0 == "gridlock").unwrap();
+    assert!(!unaggregated(&job(&source.replace("== 0", "== 2"))).is_empty());
+}
+
+#[test]
+fn gridlock_and_contagion_need_no_consent_only_as_they_ship_with_any_sizes() {
     for (_, source) in EXAMPLES.iter().filter(|it| ["gridlock", "contagion"].contains(&it.0)) {
         let warnings = plan(job(source), 7).warnings();
         assert!(warnings.len() > 1 && warnings.iter().all(|it| it.contains("invents a debt")));
