@@ -106,3 +106,5 @@ Reading keys had become slower with the new doubts, since both walks over a tabl
 | Names | 173 (149 to 180) | 232 (226 to 243) | 139% | 86% |
 | LEIs | 192 (155 to 193) | 224 (210 to 242) | 101% | 54% |
 | Greek names | 287 (226 to 298) | 453 (400 to 464) | 212% | 87% |
+
+The layout's count of notes did not last. It [now has their words](bugs/keys-layout-lets-a-row-pass-for-a-note.md), and the figures above for books with a layout were not measured again.

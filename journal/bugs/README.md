@@ -885,6 +885,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [consent-bank-names-a-peer](consent-bank-names-a-peer.md) | A bank named whose figure an output shows |
 | [consent-cap-has-no-warning](consent-cap-has-no-warning.md) | A cap against the total, or a bank's own bins, had no warning |
 | [consent-flags-probe-a-named-bank](consent-flags-probe-a-named-bank.md) | A bank could probe another through a flag that needed no consent |
+| [consent-gridlock-measures-a-balance](consent-gridlock-measures-a-balance.md) | `gridlock` with other numbers measured a named bank's balance |
 | [consent-guards-and-filers](consent-guards-and-filers.md) | Weak guards, and filers, had no warning |
 | [consent-keep-hides-a-named-peer](consent-keep-hides-a-named-peer.md) | A keep and a query showed one named bank's figure |
 | [consent-mended-order-takes-the-book](consent-mended-order-takes-the-book.md) | Mending an order without consent let its open night take the book |
@@ -927,6 +928,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [keys-drive-the-terminal](keys-drive-the-terminal.md) | A secret key's control codes reached the terminal |
 | [keys-floats-pass](keys-floats-pass.md) | Some floats passed as secret keys |
 | [keys-footer-skip-drops-rows](keys-footer-skip-drops-rows.md) | `--footer skip` dropped the last secret keys if their amounts were faulty |
+| [keys-layout-lets-a-row-pass-for-a-note](keys-layout-lets-a-row-pass-for-a-note.md) | A layout let a client's row pass in the place of its sample's note |
 | [keys-layout-refuses-a-short-number](keys-layout-refuses-a-short-number.md) | One padded key in a layout's sample had every shorter number refused |
 | [keys-lose-all-their-zeros](keys-lose-all-their-zeros.md) | Keys that had all lost their leading zeros missed in silence |
 | [keys-lose-what-their-format-shows](keys-lose-what-their-format-shows.md) | A workbook's key lost the zeros and letters that its format shows |
@@ -937,6 +939,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [keys-parts-joined-with-a-slash](keys-parts-joined-with-a-slash.md) | A key of two parts was written so that it read back as another |
 | [keys-register-loses-names](keys-register-loses-names.md) | `reader label` left out names on a further sheet or above the header |
 | [keys-total-row-becomes-a-key](keys-total-row-becomes-a-key.md) | A row of totals became a secret key |
+| [keys-two-prints-are-set-aside](keys-two-prints-are-set-aside.md) | Two prints of one key in a book took it out of the matching |
 | [keys-utf8-under-an-old-encoding](keys-utf8-under-an-old-encoding.md) | A UTF-8 book under an older encoding got other keys |
 | [keys-warning-blames-the-catalogue](keys-warning-blames-the-catalogue.md) | A warning blamed the catalogue for rows that were set aside for their keys |
 | [kubernetes-service-had-no-certificate](kubernetes-service-had-no-certificate.md) | No client could use the Kubernetes Service for the API |

@@ -216,7 +216,7 @@ fn read(
             }
             if let Some((notes, listing)) = notes.zip(listing.as_ref()) {
                 notes.check_titles(demands.vouches_for(sheet))?;
-                read.seen.note_lines = Some(notes.count());
+                read.seen.note_lines = notes.into_found();
                 read.seen.key_digits.clone_from(&listing.digits);
             }
             // A nil return may be a bare header.

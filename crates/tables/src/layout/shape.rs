@@ -31,8 +31,8 @@ pub(crate) struct Shape {
     total_lines: Option<usize>,
     /// The width of the codes in the column after the amount, as of `001` and `120`.
     code_digits: Option<usize>,
-    /// How many lines outside each table had a number beside what could be a secret key.
-    note_lines: Option<usize>,
+    /// The words of its notes that looked like rows of secret keys.
+    note_lines: BTreeSet<String>,
     /// For each part of the secret keys, the width that zeros in front made up, or 0.
     key_digits: Vec<usize>,
     /// Whether only the sample's amounts have said that the decimal mark is a comma.
@@ -47,7 +47,7 @@ pub struct Seen {
     pub(crate) names_currency: bool,
     pub(crate) total_lines: usize,
     /// Only a table of secret keys has these two.
-    pub(crate) note_lines: Option<usize>,
+    pub(crate) note_lines: BTreeSet<String>,
     pub(crate) key_digits: Vec<Digits>,
 }
 
@@ -60,7 +60,7 @@ impl Seen {
 
 impl Shape {
     /// The lines of a layout that may be repeated.
-    pub const LISTS: [&str; 3] = ["header", "in-sheet", "format-mark"];
+    pub const LISTS: [&str; 4] = ["header", "in-sheet", "format-mark", "note-line"];
 
     /// The part of a sample's shape that its headers show.
     pub fn of_headers(sheets: &[&Sheet]) -> Self {
@@ -88,7 +88,7 @@ impl Shape {
         self.marks.extend(self.marks.is_empty().then(|| NONE.into()));
         let counts = seen.iter().map(|own| own.total_lines);
         self.total_lines = alike(counts).filter(|_| options.footer.is_some());
-        self.note_lines = seen.iter().filter_map(|own| own.note_lines).max();
+        self.note_lines = seen.iter().flat_map(|own| own.note_lines.iter().cloned()).collect();
         let parts = seen.iter().map(|own| &own.key_digits).find(|parts| !parts.is_empty());
         let width = |part: &Digits| part.width.unwrap_or(0);
         self.key_digits = parts.into_iter().flatten().map(width).collect();
@@ -111,7 +111,10 @@ impl Shape {
             "decimal-mark" => value.parse().map(|mark| self.decimal = Some(mark)),
             "total-lines" => count().map(|count| self.total_lines = Some(count)),
             "code-digits" => count().map(|count| self.code_digits = Some(count)),
-            "note-lines" => count().map(|count| self.note_lines = Some(count)),
+            "note-line" => {
+                self.note_lines.insert(value.into());
+                Ok(())
+            }
             "key-digits" => {
                 let widths = value.split(DIVIDER).map(|width| width.trim().parse().ok());
                 let widths = widths.collect::<Option<_>>().map(|it| self.key_digits = it);
@@ -149,8 +152,8 @@ impl Shape {
         self.code_digits
     }
 
-    pub fn note_lines(&self) -> Option<usize> {
-        self.note_lines
+    pub fn note_lines(&self) -> &BTreeSet<String> {
+        &self.note_lines
     }
 
     /// Gives up what a command's own options say otherwise.
@@ -286,7 +289,7 @@ impl fmt::Display for Shape {
         self.decimal.iter().try_for_each(|mark| writeln!(f, "decimal-mark = {mark}"))?;
         self.marks.iter().try_for_each(|mark| writeln!(f, "format-mark = {mark}"))?;
         self.total_lines.iter().try_for_each(|count| writeln!(f, "total-lines = {count}"))?;
-        self.note_lines.iter().try_for_each(|count| writeln!(f, "note-lines = {count}"))?;
+        self.note_lines.iter().try_for_each(|words| writeln!(f, "note-line = {words}"))?;
         if self.key_digits.iter().any(|width| *width > 0) {
             let widths = Vec::from_iter(self.key_digits.iter().map(usize::to_string));
             writeln!(f, "key-digits = {}", widths.join(&DIVIDER.to_string()))?;

@@ -13,35 +13,34 @@ use crate::{
         outside::{amount_above, check_above, check_unread, is_set_apart},
     },
 };
-use std::cell::Cell;
+use std::{cell::RefCell, collections::BTreeSet};
 
-const CURE: &str =
-    ". If it is a note, give --expect-rows, or give that to `layout new`, which then remembers it";
+const CURE: &str = ". If it is a note, give --expect-rows, or give its words in the layout, as in `note-line = Entity`";
 
 /// The lines outside one table that have a number beside what could be a key.
 pub(crate) struct Notes<'a, 'k> {
     sheet: &'a Sheet<'a>,
     keys: &'a Keys<'k>,
     read: &'a Read,
-    /// How many the layout's sample had.
-    pinned: Option<usize>,
+    /// The words of the notes that the layout knows.
+    pinned: &'a BTreeSet<String>,
     /// Whether the sender has stated the whole book's count or net, which a missing row would upset.
     is_stated: bool,
-    count: Cell<usize>,
+    found: RefCell<BTreeSet<String>>,
 }
 
 impl<'a, 'k> Notes<'a, 'k> {
     pub fn new(
         (sheet, keys, read): (&'a Sheet<'a>, &'a Keys<'k>, &'a Read),
-        pinned: Option<usize>,
+        pinned: &'a BTreeSet<String>,
         is_stated: bool,
     ) -> Self {
-        Self { sheet, keys, read, pinned, is_stated, count: Cell::new(0) }
+        Self { sheet, keys, read, pinned, is_stated, found: RefCell::default() }
     }
 
-    /// How many it has passed over.
-    pub fn count(&self) -> usize {
-        self.count.get()
+    /// The words of those that look like rows.
+    pub fn into_found(self) -> BTreeSet<String> {
+        self.found.into_inner()
     }
 
     /// Refuses such a line above the header that may be a row. The file's own net may vouch that it is none.
@@ -67,15 +66,19 @@ impl<'a, 'k> Notes<'a, 'k> {
         check_unread(self.sheet, other, is_row).map(drop).map_err(with_cure)
     }
 
-    /// Counts a line whose key fits so well, and says whether it may be a row.
+    /// Whether a line whose key fits so well may be a row.
     fn is_row(&self, line: &Rows, fit: Fit) -> bool {
-        let looks_so =
-            || !self.read.is_counted_by(line) && (fit > Fit::Word || self.read.could_have(line));
-        if fit == Fit::No {
+        if fit == Fit::No
+            || self.read.is_counted_by(line)
+            || (fit <= Fit::Word && !self.read.could_have(line))
+        {
             return false;
         }
-        self.count.update(|count| count + 1);
-        !self.is_stated && self.pinned.map_or_else(looks_so, |count| self.count() > count)
+        let texts = (0..line.width()).filter(|at| !line.is_amount(*at));
+        let words = Vec::from_iter(texts.flat_map(|at| line.at(at).split_whitespace())).join(" ");
+        let is_known = !words.is_empty() && self.pinned.contains(&words);
+        self.found.borrow_mut().extend(Some(words).filter(|it| !it.is_empty()));
+        !self.is_stated && !is_known
     }
 }
 

@@ -407,12 +407,23 @@ fn only_the_sender_can_say_that_a_name_and_a_number_are_a_note() {
         fails(figures(save(names, "Entity,4711"), ""), "give --expect-rows");
         assert_eq!(figures(save(names, "Entity,4711"), "expect-rows 2"), figures(names, ""));
         fails(figures(save(names, "Zenith,4711"), "expect-rows 3"), "--expect-rows");
-        for table in [names, "party,amount\nINV-1001,70.25\nINV-1002,3.10\n"] {
+        for table in [names, "party,amount\nINV-1001,70\nINV-1002,31\n"] {
             let (_, read) = laid_out(save(table, "Entity,4711"), "expect-rows 2");
             assert_eq!(read(save(table, "Entity,4712")), Ok(()));
             fails(read(save(table, "Entity,4711\nZenith,12")), "looks like a row");
+            fails(read(save(table, "Zenith,12")), "looks like a row");
         }
     }
+}
+
+#[test]
+fn a_layouts_sample_makes_no_room_for_a_row_outside_the_table() {
+    let table = "party,amount\nAcme,100.15\nZenith,207.25\nOrbit,55.10\n";
+    let (_, read) = laid_out(workbook(&[table, "Rows,3"]), "");
+    fails(read(workbook(&[table, "Quasar,77.35"])), "looks like a row");
+    let codes = "party,amount\nINV-1001,70.25\nINV-1002,3.10\n";
+    let (_, read) = laid_out(codes.into(), "");
+    assert_eq!(read(format!("Warnings,7\n\n{codes}").into()), Ok(()));
 }
 
 #[test]
