@@ -914,6 +914,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [floor-was-lost-through-release-6](floor-was-lost-through-release-6.md) | A filer's folder that passed to release 6 did not keep to its floor |
 | [forged-audit-line-passed](forged-audit-line-passed.md) | A forged line passed `audit verify` |
 | [formats-only-the-first-section](formats-only-the-first-section.md) | Only a number format's first section was looked at |
+| [fresh-start-stayed-too-fast](fresh-start-stayed-too-fast.md) | After a fresh start, a thin uplink was sent too much for many seconds |
 | [gateway-could-not-read-its-card](gateway-could-not-read-its-card.md) | The gateway's service could not read a copied card |
 | [gateway-cut-a-slow-download](gateway-cut-a-slow-download.md) | A gateway cut off the end of a slow download |
 | [gateway-without-a-way-out-was-kept](gateway-without-a-way-out-was-kept.md) | A node stayed with a gateway that reached no bank |

@@ -40,7 +40,8 @@
 //! links is up, and when a night is approved or a book submitted while the links are idle. If many
 //! are lost, the last one before them gives the rate, by its time in the queue. So an uplink under
 //! about 25 Mbit/s is known before a night begins. A budget under 2 Mbit/s is given up at those moments,
-//! and learnt afresh, in case a bad spell has ended.
+//! and learnt afresh, in case a bad spell has ended. If t+1 links are then congested within 10 s, and before a higher
+//! budget is proven, the links that carry most frames may take it back down to half of the old one.
 
 mod cap;
 mod delay;

@@ -350,6 +350,64 @@ fn a_minimum_above_what_the_uplink_delivered_yields_to_a_standing_queue() {
     assert!(model.uplink.budget < minimum);
 }
 
+/// Bytes a second, on a line of 1 Mbit/s.
+const THIN: f64 = 125e3;
+
+/// A budget for such a line that was just given up.
+fn started_afresh() -> Model {
+    let mut model = Model::new();
+    model.uplink.budget = THIN;
+    model.now += Duration::from_secs(15);
+    assert!(model.uplink.start_afresh(model.now));
+    model
+}
+
+/// The budget once so many links have lost nearly all, twice.
+fn after_swamping(model: &mut Model, links: usize) -> f64 {
+    after(model, links, &[transfer(99, 50)]);
+    after(model, links, &[transfer(99, 50)]);
+    model.uplink.budget
+}
+
+#[test]
+fn a_fresh_start_that_meets_congestion_returns_on_one_links_word_and_does_not_search() {
+    let mut model = started_afresh();
+    after(&mut model, PEERS, &[transfer(90, 50)]);
+    let budget = after_swamping(&mut model, 1);
+    assert!((THIN / 2.0..=THIN).contains(&budget), "{budget}");
+    assert_eq!(after(&mut model, 1, &[transfer(0, 0)]), None);
+}
+
+#[test]
+fn a_queue_that_a_fresh_start_refills_is_no_longer_route() {
+    let mut model = started_afresh();
+    after(&mut model, PEERS, &[transfer(90, 50)]);
+    for _ in 0..2 {
+        assert!(matches!(after_delay(&mut model, 500), Some(BudgetChange::Fell { .. })));
+    }
+}
+
+#[test]
+fn a_search_at_a_crawl_never_doubles() {
+    let mut model = Model::new();
+    after(&mut model, PEERS, &[Sample { timed: Some(THIN / 4.0), ..transfer(90, 50) }]);
+    while model.uplink.budget < 2.0 * THIN {
+        let before = model.uplink.budget;
+        after(&mut model, 1, &[transfer(0, 0)]);
+        assert!(model.uplink.budget < 1.5 * before);
+    }
+}
+
+#[test]
+fn t_liars_cannot_undo_a_fresh_start_nor_a_rate_that_it_has_proven() {
+    let mut model = started_afresh();
+    assert_eq!(after_swamping(&mut model, T), CEILING);
+    after(&mut model, PEERS, &[transfer(90, 50)]);
+    assert_eq!(after(&mut model, PEERS, &[transfer(0, 0)]), Some(BudgetChange::Rose));
+    after(&mut model, PEERS, &[transfer(30, 50)]);
+    assert!(after_swamping(&mut model, T) > CEILING / 40.0);
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "the liars lowered the budget")]

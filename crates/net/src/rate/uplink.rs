@@ -40,6 +40,8 @@ const LARGEST_STEP: f64 = 1.0;
 /// The largest near the rate that the uplink last delivered. A budget a little above that fills the
 /// queue too slowly to fail its trial, and a long step from there would swamp it.
 const WARY_STEP: f64 = 0.2;
+/// The largest at a crawl, where a proof is of so few frames that it may pass a budget that is too high.
+const CRAWLING_STEP: f64 = 0.4;
 /// A proven budget this many times that rate shows that the uplink has widened.
 const WIDENED: f64 = 2.0;
 /// The shortest and the longest rest before a trial. Each failure doubles it.
@@ -326,6 +328,8 @@ pub(crate) struct Uplink {
     next_pause: Instant,
     /// When it began at the ceiling.
     began: Instant,
+    /// The budget that it then gave up, until a higher one is proven or the links' word on it has lapsed.
+    given_up: Option<f64>,
 }
 
 impl Uplink {
@@ -345,6 +349,7 @@ impl Uplink {
             drains: 0,
             next_pause: now,
             began: now,
+            given_up: None,
         }
     }
 
@@ -353,7 +358,7 @@ impl Uplink {
     pub fn start_afresh(&mut self, now: Instant) -> bool {
         let is_due = self.budget < CRAWL.min(self.ceiling) && now - self.began >= LEAST_CRAWL;
         if is_due {
-            *self = Self::new(now, self.ceiling);
+            *self = Self { given_up: Some(self.budget), ..Self::new(now, self.ceiling) };
         }
         is_due
     }
@@ -374,6 +379,7 @@ impl Uplink {
         if count.is_stall(self.budget) {
             return Some(BudgetChange::Stalled);
         }
+        self.given_up.take_if(|_| now - self.began >= VOTE_LIFE);
         self.review_minimum(&count);
         if self.is_undrained(&count) {
             self.drained = None;
@@ -398,7 +404,10 @@ impl Uplink {
     /// Lowers the minimum as far as t+1 links vouch for.
     fn review_minimum(&mut self, count: &BallotCount) {
         if let Some(honest) = count.honest_estimate() {
-            self.lower_minimum(UNPROVEN_MINIMUM * honest.min(self.budget));
+            // The first estimates after a fresh start are far too high, and on a thin uplink t+1 links
+            // take many seconds to give better ones. They have already vouched for the old budget.
+            let vouched = honest.min(self.given_up.unwrap_or(self.budget));
+            self.lower_minimum(UNPROVEN_MINIMUM * vouched.min(self.budget));
         }
         // A delay alone may be a longer route, unless the budget is known to be about too high.
         let has_loss = !count.estimates.is_empty() || self.minimum > self.delivered;
@@ -414,7 +423,8 @@ impl Uplink {
 
     /// Whether the last cut was for a long delay alone, and has left that nearly as it was.
     fn is_undrained(&self, count: &BallotCount) -> bool {
-        let Some(last) = self.drained else { return false };
+        // A fresh start may be so far too fast that it refills the queue at once.
+        let Some(last) = self.drained.filter(|_| self.given_up.is_none()) else { return false };
         count.is_long_delay_alone() && count.honest_queue() > last.mul_f64(UNDRAINED)
     }
 
@@ -431,8 +441,9 @@ impl Uplink {
         let before = self.budget;
         let by_loss = count.median_estimate().unwrap_or(self.budget).max(self.budget / DEEPEST_CUT);
         self.fall(now, count.timed.unwrap_or(by_loss));
-        if count.timed.is_some() {
-            // That is a good estimate, and a search from it would only overshoot.
+        let is_as_before = self.given_up.is_some_and(|old| self.budget < WIDENED * old);
+        if count.timed.is_some() || is_as_before {
+            // Either is a good estimate, and a search from it would only overshoot.
             (self.step, self.next_trial) = (FIRST_STEP, now + SHORTEST_REST);
         }
         // A cut for loss may have left the budget too high, and the queue as full as before.
@@ -480,6 +491,7 @@ impl Uplink {
     fn rise(&mut self) -> Option<BudgetChange> {
         self.drains = 0;
         self.drained = None;
+        self.given_up = None;
         let on_trial = self.before.take();
         if on_trial.is_some() {
             self.step = (2.0 * self.step).min(LARGEST_STEP);
@@ -493,6 +505,9 @@ impl Uplink {
             self.delivered = f64::INFINITY;
         } else if self.budget * (1.0 + self.step) > self.delivered {
             self.step = self.step.min(WARY_STEP);
+        }
+        if self.budget < CRAWL {
+            self.step = self.step.min(CRAWLING_STEP);
         }
         self.before = Some(self.budget);
         self.minimum = self.minimum.max(PROVEN_MINIMUM * self.budget);
