@@ -1032,6 +1032,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [spare-gateway-stopped-the-pod](spare-gateway-stopped-the-pod.md) | A spare gateway kept the pod from starting |
 | [spare-gateway-was-kept-for-good](spare-gateway-was-kept-for-good.md) | Restarting gateways that have spares stopped the consortium |
 | [staging-passed-a-bad-certificate](staging-passed-a-bad-certificate.md) | A certificate that had gone bad would stop a node only after the switch |
+| [staging-passed-an-order-without-consent](staging-passed-an-order-without-consent.md) | Staging did not name an order that would lack consent |
 | [stopped-python-filer-filed-anyway](stopped-python-filer-filed-anyway.md) | A filer's Python job that was stopped filed its book all the same |
 | [subtotals-with-ids-or-the-opposite-side](subtotals-with-ids-or-the-opposite-side.md) | Subtotals passed if they had ids like the trades', or the opposite side |
 | [switch-needed-more-disk-than-staging-checked](switch-needed-more-disk-than-staging-checked.md) | The switch needed more disk than `upgrade stage` checked |

@@ -335,3 +335,17 @@ def test_a_node_does_not_stage_while_its_disk_cannot_hold_an_open_night(
     assert refused.returncode and '"monday" would not open again' in refused.stderr, refused
     each(lambda node: node.ok("cancel", "monday"), others)
     assert soon(lambda: alder.run("upgrade", "stage", OWN).returncode == 0, PATIENCE)
+
+
+def test_staging_names_an_order_that_will_need_consent(
+    consortium: Consortium, package: Package
+) -> None:
+    alder, *_ = found_on_the_last_release(consortium, package)
+    text = alder.ok("program", "example", "contagion")
+    for prefix, source in [("shipped", text), ("changed", text.replace("repeat 20", "repeat n"))]:
+        program = consortium.write(f"{prefix}.tw", source)
+        alder.ok(*order(prefix, time.time() + 7200), "--program", program)
+    staged = alder.answer("upgrade", "stage", OWN)
+    said = staged.stdout + staged.stderr
+    assert staged.returncode == 0 and '"changed" will approve no night' in said, staged
+    assert "shipped" not in said

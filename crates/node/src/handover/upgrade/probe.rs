@@ -58,10 +58,25 @@ pub fn probe(folder: &Folder, state: Option<&[u8]>) -> Result<(Probed, Vec<Strin
     {
         return Err(Error::start(fault));
     }
+    // The earlier release may see no cause for that consent, so the lack of it stops no staging.
+    faults.extend(orders_without_consent(folder)?);
     let advice =
         faults.iter().map(|fault| format!("once the node has switched, {fault}")).collect();
     let conditions = conditions::needed_of(owner(folder)?);
     Ok((Probed { manifest, conditions }, advice))
+}
+
+/// What to say of each order that needs consent by this release's rule, and lacks it.
+fn orders_without_consent(folder: &Folder) -> Result<Vec<String>, Error> {
+    let orders = reread(|| Ok(store::all(&mut draft(folder, owner(folder)?)?)))?;
+    let mut orders = Vec::from_iter(orders.into_values());
+    orders.sort_by_key(|order| order.set_unix_ms);
+    let latest = BTreeMap::from_iter(orders.iter().map(|order| (&order.timetable.prefix, order)));
+    let faults = latest.into_iter().filter_map(|(prefix, order)| {
+        let cause = order.withholds_consent(&order.job)?;
+        Some(format!("the series {prefix:?} will approve no night, as {cause}"))
+    });
+    Ok(faults.collect())
 }
 
 /// Refuses a state that this release cannot read.
