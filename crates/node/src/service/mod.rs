@@ -116,8 +116,13 @@ impl Service {
     /// The same, with work that is saved in the same commit.
     pub async fn command_with(&self, command: Command, rider: Rider) -> Result<Reply, Problem> {
         self.check_membership()?;
-        // Fetching a document changes nothing, and is needed to show a change to a second person.
-        let is_change = !matches!(command, Command::Series(series::Command::Seek(_)));
+        // Fetching a document and an echo change nothing, and are needed to show a change to a second person.
+        let is_change = !matches!(
+            command,
+            Command::Series(
+                series::Command::Seek(_) | series::Command::Cast(_, series::Vote::Echo(_))
+            )
+        );
         if is_change {
             authorization::exercise().await?;
         }
