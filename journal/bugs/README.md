@@ -921,6 +921,8 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [half-sent-record-blocked-recover](half-sent-record-blocked-recover.md) | A half-sent record kept `recover` from ever ending |
 | [healthy-nodes-stayed-in-a-failed-test-run](healthy-nodes-stayed-in-a-failed-test-run.md) | Healthy nodes stayed in a failed test run, and no quorum served |
 | [hidden-night-never-opened](hidden-night-never-opened.md) | A night that an outage or a test run hid never opened |
+| [hidden-night-shut-its-filers-out](hidden-night-shut-its-filers-out.md) | A night that was hidden before the switch was certified without its filers |
+| [hidden-query-read-the-night-before](hidden-query-read-the-night-before.md) | A hidden query ran by itself on the night before |
 | [idle-callers-used-up-the-files](idle-callers-used-up-the-files.md) | Idle callers made a node with 1,024 files exit |
 | [kept-night-crossed-from-the-first-build](kept-night-crossed-from-the-first-build.md) | A kept night crossed the switch from 0.5.0 with no gate |
 | [keys-case-beyond-ascii](keys-case-beyond-ascii.md) | Turkish, Greek and some German names missed their own capitals |
@@ -981,6 +983,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [past-holiday-became-a-missing-night](past-holiday-became-a-missing-night.md) | A past holiday became a missing night |
 | [policy-withheld-a-querys-masks](policy-withheld-a-querys-masks.md) | A policy withheld a query's masks |
 | [proxy-password-was-repeated](proxy-password-was-repeated.md) | A filer repeated a refused proxy password |
+| [publish-hung-under-two-persons](publish-hung-under-two-persons.md) | `publish` hung for good if it needed a second person |
 | [publisher-status-lost-tonight](publisher-status-lost-tonight.md) | `publisher status --missing` named nobody after a change of terms |
 | [python-drops-keywords](python-drops-keywords.md) | Python dropped unknown keywords beside `program` |
 | [python-filer-left-last-nights-proof](python-filer-left-last-nights-proof.md) | Python's `Filer.night` left last night's files if tonight's book was missing |
@@ -1004,6 +1007,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [restarts-put-off-a-late-night](restarts-put-off-a-late-night.md) | Restarts put off a late night |
 | [restored-filer-took-any-floor](restored-filer-took-any-floor.md) | A filer's folder that was restored from its first backup took any floor |
 | [retry-after-midnight-took-the-next-night](retry-after-midnight-took-the-next-night.md) | A retry after midnight filed the same book into the next night |
+| [retry-missed-a-book-after-midnight](retry-missed-a-book-after-midnight.md) | A retry in a new `--out` takes the next night if the first book came after midnight |
 | [returning-bank-missed-the-open-night](returning-bank-missed-the-open-night.md) | A bank that was down never joined tonight after a change of terms |
 | [room-approved-input-took-no-book](room-approved-input-took-no-book.md) | Approval took an input for which no book could be submitted |
 | [room-cold-night-passed-its-reserve](room-cold-night-passed-its-reserve.md) | A healthy cold night took more disk than approval reserved |

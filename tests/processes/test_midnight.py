@@ -9,6 +9,7 @@ import pytest
 from clock import Clock, before_noon
 from codes import INVALID, REFUSED
 from consortium import PATIENCE, Consortium, order, soon, utc
+from expected import expect, known_issue
 from steps import DAY, HOUR, everyone, paused
 from test_filer_night import EVENING, FIRST, SECOND, Market, out, session_in
 from test_keys import PROGRAMS
@@ -98,6 +99,24 @@ def test_a_banks_retry_in_a_new_folder_stays_out_of_the_next_night(
     job = Job(client, alder, book)
     assert soon(lambda: alder.answer("receipt", second).returncode == 0, PATIENCE)
     stop(job.process)
+
+
+@known_issue("330: a book that came after midnight is taken to have named its night")
+def test_a_retry_in_a_new_folder_knows_of_a_book_that_came_after_midnight(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The node cannot tell this book from that of a job which has waited across midnight."""
+    clock, noon = before_noon(monkeypatch, consortium.root)
+    clock.move(noon + 10 * HOUR)
+    alder, *_ = nodes = consortium.found()
+    first, second = (utc("night-%F", noon + days * DAY) for days in (0, 1))
+    everyone(nodes, *order("night", noon + 11 * HOUR, 1440), *consortium.clearing)
+    everyone(nodes, "watch", first, "--until", "open")
+    clock.set(noon + 12 * HOUR + 600, nodes)
+    alder.ok("submit", first, book := consortium.book("300.00"))
+    alder.ok("watch", second, "--until", "open")
+    retry = alder.answer("night", "night", book, "--out", consortium.root / "new", "--timeout", 10)
+    expect(retry.returncode == INVALID, "the retry has taken the next night")
 
 
 def test_a_filers_retry_or_correction_after_midnight_stays_out_of_the_next_night(

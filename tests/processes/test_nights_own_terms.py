@@ -2,6 +2,7 @@
 
 import pytest
 from consortium import CATALOGUE, Consortium, Node, each, order, soon, start
+from expected import expect, known_issue
 from steps import DAY, HOUR, everyone, program, rows, warnings
 from test_recovery import recover, wipe
 from test_series_terms import CUTOFF, FLOOR, TONIGHT, Series, is_open, large, scheduled, series
@@ -164,6 +165,7 @@ def test_banks_with_different_pasts_agree_on_a_night_that_was_missed(
     assert {row["net"] for row in rows(alder, "q", "out")} == {None}
 
 
+@known_issue("202: a query that an outage hid opens only on an approval by hand")
 def test_a_daily_query_that_an_outage_hid_runs_after_the_night_that_it_reads(
     series: Series,
 ) -> None:
@@ -180,7 +182,9 @@ def test_a_daily_query_that_an_outage_hid_runs_after_the_night_that_it_reads(
     everyone(series.nodes, "token", "new", "marker", "--allow", "read")
     assert not any(node.session("q-2030-01-02") for node in series.nodes)
     consortium.file(tomorrow, series.nodes[2:])
-    series.alder.ok("watch", "q-2030-01-02", "--until", "open")
+    series.alder.ok("result", tomorrow, "--wait")
+    opened = soon(lambda: "no approval in time for q-" not in series.alder.ok("status"), 10)
+    expect(opened, "it waits for an approval by hand")
     assert None not in {row["net"] for row in rows(series.alder, "q-2030-01-02", "out")}
 
 

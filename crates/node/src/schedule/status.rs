@@ -71,11 +71,12 @@ impl Standing {
 
     /// How such a night comes to run, to follow "the night".
     fn way_to_open(&self) -> String {
-        let when = match self.for_engine().is_query() {
-            true => "the night that it reads is sealed, if it is the order's last",
-            false => "more banks than can be faulty have submitted a book for it",
-        };
-        format!("opens late once {when}. Or {BY_HAND}")
+        match self.for_engine().is_query() {
+            true => format!("does not open by itself. To run it, {BY_HAND}"),
+            false => format!(
+                "opens late once more banks than can be faulty have submitted a book for it. Or {BY_HAND}"
+            ),
+        }
     }
 
     /// What to say of the nights since this order's last result that no bank has approved, if there are any.

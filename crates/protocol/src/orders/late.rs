@@ -3,14 +3,11 @@
 //! Such a night opens late, on its own terms, once more than t banks have a book waiting for it. So neither liars
 //! nor one bank's token open a night that nobody has work for. A bank says so by calling the night due under a
 //! digest that no terms have, which the ledger stores and draws nothing from.
-//!
-//! A query takes no books. Its order runs the last one that was [missed](super::missed), once the newest night that
-//! it reads is sealed.
 
-use super::{order::StandingOrder, view::OrderView};
+use super::order::StandingOrder;
 use crate::{
     context::cx::Cx,
-    decisions::{Command, Decision, Subject, Value},
+    decisions::{Command, Decision, Decisions, Subject, Value},
 };
 use tidewater_base::{Digest, Revision};
 use tidewater_program::declarations;
@@ -33,16 +30,10 @@ pub(crate) fn say_book_waits(cx: &mut Cx, night: String) {
     }
 }
 
-/// Whether an honest bank has a book waiting for the night, or it is the order's last query and was missed.
-pub(super) fn is_wanted(view: &OrderView, order: &StandingOrder, night: &str, t: usize) -> bool {
-    let (decisions, subject) = (&view.status.series.decisions, Subject::Due(night.to_owned()));
-    let is_last_query = |cutoff_s| {
-        order.calendar.after(cutoff_s).next().is_some_and(|next| view.now_s < next.cutoff_unix_s)
-            && order.since_unix_ms / 1000 < cutoff_s
-            && order.is_query()
-    };
+/// Whether an honest bank has a book waiting for the night.
+pub(super) fn is_wanted(decisions: &Decisions, night: &str, t: usize) -> bool {
+    let subject = Subject::Due(night.to_owned());
     decisions.rows().filter(|(_, row)| row.get(&subject).is_some_and(is_waiting_book)).count() > t
-        || decisions.missed_at(night, t).is_some_and(is_last_query)
 }
 
 impl StandingOrder {

@@ -6,6 +6,7 @@
 
 use super::{
     calendar::PlannedNight,
+    late::is_wanted,
     names::date_in,
     order::{LOOK_BACK_S, StandingOrder},
     view::OrderView,
@@ -46,7 +47,8 @@ impl Decisions {
 }
 
 impl OrderView<'_> {
-    /// What the bank has yet to say of the nights that a [given](Self::given) order has missed since the last that opened.
+    /// What the bank has yet to say of the nights that a [given](Self::given) order has missed since the last that opened,
+    /// and of earlier ones that books wait for, which would otherwise shut their filers out.
     /// It takes back its word on a day that has become a holiday.
     pub fn words_on_missed(&self, order: &StandingOrder) -> Vec<Command> {
         if !self.is_in_force(order) {
@@ -57,8 +59,14 @@ impl OrderView<'_> {
         let past = order.calendar.after(since_s).take_while(|night| night.cutoff_unix_s <= now_s);
         let past = Vec::from_iter(past).into_iter().rev().take(MAX_TOLD);
         let names = &self.status.names;
-        let missed =
-            past.take_while(|night| !names.contains(&night.name) && !names.is_carried(&night.name));
+        let has_opened =
+            |night: &PlannedNight| names.contains(&night.name) || names.is_carried(&night.name);
+        let in_a_row = past.clone().take_while(|night| !has_opened(night)).count();
+        let t = self.identity.map_or(0, |identity| identity.committee().t());
+        let is_awaited = |night: &PlannedNight| {
+            !has_opened(night) && is_wanted(&self.status.series.decisions, &night.name, t)
+        };
+        let missed = past.clone().take(in_a_row).chain(past.skip(in_a_row).filter(is_awaited));
         let new = missed.filter_map(|night| {
             let (subject, cutoff) =
                 (Subject::Missed(night.name), Revision::new(night.cutoff_unix_s).ok()?);

@@ -6,7 +6,6 @@ use super::{
     due::is_owed,
     late::is_wanted,
     memo::{Memo, Stop},
-    names::NightName,
     newest::scheduled,
     order::StandingOrder,
     reads::bind_nights,
@@ -179,7 +178,7 @@ impl DueSession {
         let needed = match self.night.cutoff_unix_s {
             cutoff_s if now_s < cutoff_s || approved.is_some() => 0,
             _ if is_owed(status, &self.order, &name) => 0,
-            _ if is_wanted(view, &self.order, &name, committee.t()) => 0,
+            _ if is_wanted(&status.series.decisions, &name, committee.t()) => 0,
             cutoff_s if self.order.since_unix_ms / 1000 < cutoff_s => 1,
             _ => committee.t() + 1,
         };
@@ -208,19 +207,6 @@ impl DueSession {
             decision.revision == Revision::BY_ORDER
                 && approved.is_some_and(|own| support(own) < committee.quorum())
         });
-        // The outage that has hidden a query may have hidden its night too. Without that it would be blank.
-        let takes_books = |night: &String| match status.session(night) {
-            Some(session) => matches!(session.phase, Phase::Approving | Phase::Open),
-            None => NightName::of(night).date.is_some() && !status.names.contains(night),
-        };
-        if approved.is_none()
-            && support(wanted.digest) <= committee.t()
-            && status.series.decisions.missed_at(&name, committee.t()).is_some()
-            && let Some((other, _)) = wanted.nights.last().filter(|read| takes_books(&read.0))
-            && self.order.is_query()
-        {
-            return Ok(Remark::note(format!("it waits for {other} to be sealed, which it reads")));
-        }
         // An approval that has given the awaited night its place has had its wait.
         let has_place = |night: &String| {
             approved == Some(wanted.digest) && wanted.nights.iter().any(|read| read.0 == *night)
