@@ -923,6 +923,7 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [hidden-night-never-opened](hidden-night-never-opened.md) | A night that an outage or a test run hid never opened |
 | [hidden-night-shut-its-filers-out](hidden-night-shut-its-filers-out.md) | A night that was hidden before the switch was certified without its filers |
 | [hidden-query-read-the-night-before](hidden-query-read-the-night-before.md) | A hidden query ran by itself on the night before |
+| [holiday-is-missed-during-a-change](holiday-is-missed-during-a-change.md) | A past holiday counts as a missed night while new terms lack a quorum |
 | [idle-callers-used-up-the-files](idle-callers-used-up-the-files.md) | Idle callers made a node with 1,024 files exit |
 | [kept-night-crossed-from-the-first-build](kept-night-crossed-from-the-first-build.md) | A kept night crossed the switch from 0.5.0 with no gate |
 | [keys-case-beyond-ascii](keys-case-beyond-ascii.md) | Turkish, Greek and some German names missed their own capitals |
