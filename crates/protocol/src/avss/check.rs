@@ -1,10 +1,5 @@
-//! Finding a party's Δ of a dealing in the fragments of its dispersal, and checking a Δ or a slip.
+//! Checking a Δ or a slip.
 
-use crate::{
-    context::cx::Cx,
-    dispersal::blobs::{Blobs, Wholeness},
-    ledger::{Dealing, Session},
-};
 use bytes::Bytes;
 use std::sync::Arc;
 use tidewater_algebra::ring::Kernels;
@@ -93,26 +88,5 @@ impl Finding {
         } else {
             Self::Bad
         }
-    }
-}
-
-/// What the dealer has dispersed as `party`'s Δ, once it is rebuilt. Fragments that encode nothing
-/// give no bytes, which no header commits to for an unseeded party.
-pub(super) fn dispersed_delta(
-    cx: &mut Cx,
-    session: &Session,
-    blobs: &mut Blobs,
-    dealing: &Dealing,
-    party: Party,
-) -> Option<Bytes> {
-    let blob = *dealing.dispersed.get(&party)?;
-    // The disk has no room for a long Δ of every complainer.
-    if session.is_long(dealing.slot()) {
-        return blobs.take(cx, session, blob);
-    }
-    match blobs.obtain(cx, session, blob) {
-        Wholeness::Sought => None,
-        Wholeness::Corrupt => Some(Bytes::new()),
-        Wholeness::Here => blobs.wholes.get(cx.disk, blob),
     }
 }

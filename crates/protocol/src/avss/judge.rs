@@ -12,7 +12,7 @@
 
 use super::{
     Fault, Grounds, Motion, Topic, Whole,
-    check::{Finding, check, check_slip, dispersed_delta},
+    check::{Finding, check, check_slip},
     download::{Download, Progress},
     headers::Headers,
     piles::{Piles, Use},
@@ -152,7 +152,9 @@ fn hear(
         };
         match shown {
             Some(evidence) => (evidence, false),
-            None => (dispersed_delta(cx, session, blobs, dealing, complainer)?, true),
+            // The disk has no room for a Δ of every complainer, so this is not saved. Fragments that encode
+            // nothing give no bytes, which no header commits to for an unseeded party.
+            None => (blobs.take(cx, session, *dealing.dispersed.get(&complainer)?)?, true),
         }
     };
     let header = headers.get(cx.disk, id)?;

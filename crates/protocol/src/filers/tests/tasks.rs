@@ -260,7 +260,9 @@ fn judged_from_blob(
     let blob = rig.disperse(id, 6, dispersed, 1..6);
     let keyless = avss::Motion::Complain(id, Grounds::Blob(blob.0));
     rig.bench.cast([6], if has_key { rig.complaint(id, book, 6) } else { keyless });
-    fault(&judge.rebuilds(rig, &blob))
+    let found = fault(&judge.rebuilds(rig, &blob));
+    assert!(!judge.blobs.wholes.has(blob.0), "the judge saved the whole Δ");
+    found
 }
 
 #[test]
