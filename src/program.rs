@@ -17,7 +17,7 @@ use tidewater_program::{
         Disclosure, EXAMPLES, Outsiders, QUERIES, clearing_source, level, with_keep, with_outsiders,
     },
 };
-use tidewater_protocol::filers::Seat;
+use tidewater_protocol::{Limits, filers::Seat};
 use tidewater_tables::{
     Grid, InputFolder, Source, Table, bank_names, label_by_books, plan_with_nights, read_book,
     read_night, tabulate, to_json, write_night, write_tables,
@@ -154,6 +154,7 @@ impl Compile {
             plan =
                 compile_within(plan.job().clone(), banks.len(), Allowance::default().when_cold())?;
         }
+        let plan = Limits::default().with_reserve(plan);
         if nights.is_empty() && !plan.declarations().kept.is_empty() {
             eprintln!(
                 "warning: without --read, the kept arrays' ranges are unknown, and not checked"

@@ -1015,9 +1015,11 @@ Models that wrote none of the code tested versions 0.2.0, 0.4.0 and 0.6.0, and t
 | [room-correction-waited-for-a-place](room-correction-waited-for-a-place.md) | Dead and slow banks held every place for corrections |
 | [room-dead-bank-filled-the-disks](room-dead-bank-filled-the-disks.md) | One dead or paused bank filled the others' disks, which ended their nodes |
 | [room-deposit-killed-a-small-node](room-deposit-killed-a-small-node.md) | One bank's long tables killed another bank's small node at every start |
+| [room-explain-left-out-the-reserve](room-explain-left-out-the-reserve.md) | `program explain` named a fifth of the disk that approval asked |
 | [room-faults-took-stock-beyond-its-charge](room-faults-took-stock-beyond-its-charge.md) | Faulty banks could take a night's stock beyond its charge |
 | [room-finished-night-killed-a-small-node](room-finished-night-killed-a-small-node.md) | A finished night with long terms killed a small node at every start |
 | [room-floor-stalled-an-approved-night](room-floor-stalled-an-approved-night.md) | The floor of free space stalled a night that had been approved |
+| [room-judge-kept-a-whole-delta](room-judge-kept-a-whole-delta.md) | A judge kept each short Δ that it had rebuilt, beyond the ledger's count |
 | [room-larger-ask-ended-an-order](room-larger-ask-ended-an-order.md) | Asking for a lot at its worst ended the nights of an order that had run |
 | [room-liars-records-filled-the-disk](room-liars-records-filled-the-disk.md) | Each liar could store about 5 GiB on every node, outside the budget |
 | [room-liars-restarted-an-honest-deposit](room-liars-restarted-an-honest-deposit.md) | Liars could end the search for an honest bank's tables again and again, and a start read every deposit |

@@ -63,3 +63,18 @@ fn a_node_that_cannot_afford_what_a_quorum_approved_stands_aside_and_gets_the_re
         desk.json("-C a result wide --wait")
     );
 }
+
+#[test]
+fn a_program_is_explained_with_the_disk_that_its_approval_asks() {
+    let desk = Desk::running();
+    desk.write("squares.tw", &program(20_000, "output y: field = sum(a * a)"));
+    for cold in ["", " --cold"] {
+        let facts = desk.json(&format!("program explain squares.tw --banks 4{cold}"));
+        let preview = desk.json(&format!("-C a approve n --program squares.tw --preview{cold}"));
+        assert_eq!(facts["explanation"], preview["explanation"]);
+        let [named, asked] = [&facts["footprint"]["disk"], &preview["cost"]["disk_bytes"]]
+            .map(|bytes| bytes.as_u64().unwrap());
+        // Approval also asks room for one more night's terms.
+        assert!((named..named + (1 << 20)).contains(&asked), "{named} for {asked}");
+    }
+}

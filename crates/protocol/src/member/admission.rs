@@ -17,7 +17,7 @@ impl Limits {
     }
 
     /// The same plan, with the disk that this ledger's books and lots take.
-    fn with_reserve(&self, plan: Plan) -> Plan {
+    pub fn with_reserve(&self, plan: Plan) -> Plan {
         let Cost { demand, opened_bytes: opened, .. } = plan.cost();
         let committee = Committee { n: plan.banks() };
         plan.with_long_books(self.long_books).with_reserve(self.bundles.usual_disk, |window_mib| {
