@@ -56,7 +56,7 @@ So the charge is two to four times what such faults take. It could be smaller if
 
 ## What stays
 
-- **A bounded disk cannot serve every laggard.** Liars can run ahead of an honest member that is slower, until its checkpoints are gone, and then stop. Nobody can tell that member from a dead one, so the ledger must either wait for it or keep all that it has missed, unless its wires are shared anew. Three attempts stay within the reserve, and later ones keep four times as much each, as all did before. Waiting instead would need a vote on each laggard's progress, and was not built.
+- **A bounded disk cannot serve every laggard.** Liars can run ahead of an honest member that is slower, until its checkpoints are gone, and then stop. Nobody can tell that member from a dead one, so the ledger must either wait for it or keep all that it has missed, unless its wires are shared anew. Three attempts stay within the reserve, and later ones keep four times as much each, as all did before. Waiting instead would need a vote on each laggard's progress, and was not built. That is known issue 350.
 - **A network that makes lot after lot thin adds headers.** The margin has those of t+1 burnt lots, and for a warm night those of all its lots once more. Liars alone cannot go on, since kings that fail are left out, and audits name the others. That is an argument and no proof, and the simulator holds every count against its terms.
 - **The room for books is still a formula,** with filers' books at their usual number.
 
