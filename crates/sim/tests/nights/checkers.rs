@@ -5,7 +5,7 @@ use std::ops::Range;
 use tidewater_algebra::ring::{self, Column, Item, Stream};
 use tidewater_base::Disk;
 use tidewater_protocol::{
-    Motion, SHARES, Vote, avss,
+    BLOBS, Motion, SHARES, Vote, avss,
     ledger::{Dealing, LotPhase},
 };
 use tidewater_sharing::dealing::{Key, Reveal};
@@ -57,6 +57,13 @@ pub fn plant_reused_triples(world: &mut World) -> Outcome {
             &((session.id.0, "shelved".into()), entry.lot.0),
             Default::default(),
         );
+        // A party that has shelved a lot no longer holds what it was made from.
+        let lot = &session.preprocessing.lots[&entry.lot];
+        let deltas = lot.dealings.values().map(|dealing| ("delta", dealing.0));
+        for (shelf, id) in deltas.chain(lot.products().map(|(_, blob)| ("blob", blob.0))) {
+            let key = ((session.id.0, shelf.into()), id);
+            [SHARES, BLOBS].iter().for_each(|table| table.remove(disk, &key));
+        }
         disk.commit().unwrap();
         world.play([Step::Restart(set([party]))])?;
     }

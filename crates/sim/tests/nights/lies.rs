@@ -146,7 +146,12 @@ fn starve_a_victim(scenario: Scenario, how: How) -> Result<World, Breach> {
     let mut scenario = with_liars(scenario, set([3]), how);
     scenario.victim = Some(1);
     scenario.corrupt = corrupt;
+    // A long book seeds a party that has not approved, and then has no dispersal for it to forge.
+    let must_approve = how == How::BadDispersal && scenario.nights[0].program.bulky;
     let mut world = World::new(scenario);
+    if must_approve {
+        world.reach(0, Milestone::Opened)?;
+    }
     world.play([
         Step::Starve(set([1]), Traffic::All),
         Step::Gag(everyone(n), Traffic::Steps),
