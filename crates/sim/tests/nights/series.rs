@@ -21,7 +21,7 @@ fn nights_open_although_the_publisher_floods_and_the_liars_only_check() -> Outco
 
 #[test]
 fn seeds_keep_a_series_promises() {
-    let summary = campaign::run(0..16, 2, |seed| series::drawn(seed, 4..=7), |_, _| {});
+    let summary = campaign::run(0..16, 8, |seed| series::drawn(seed, 4..=7), |_, _| {});
     assert!(summary.failed.is_empty(), "{:?}", summary.failed);
     for what in ["publications in force", "blank groups", "equivocations", "tables withheld"] {
         assert!(summary.tally.of(what) > 0, "no {what} in {:?}", summary.tally);
