@@ -290,6 +290,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [test-of-warrants-and-orders](test-of-warrants-and-orders.md) | Votes to abandon that race the result, standing orders, shared catalogues, long books and filers through a gateway, on real nodes with faults | Every night had one verdict, and every result was exact. The audit log says that a refused vote took effect. | The audit line is not fixed, and the entry names what was not tried |
 | [planted-leaks](planted-leaks.md) | The whole protocol again, and its privacy tests | No flaw for t parties. Half of 32 planted leaks passed the privacy tests, and a backup could pass for a restart. | Fixed |
 | [round-of-0-6-1](round-of-0-6-1.md) | What 0.6.1 mends and leaves open, and what its testers found | |
+| [round-of-0-7-0](round-of-0-7-0.md) | What 0.7.0 mends and leaves open, and what its testers found | |
 
 ## Measurements
 
