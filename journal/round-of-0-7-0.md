@@ -10,7 +10,7 @@ Rows 310, 311 and 334 are new in this version, and were left in. Many new rows h
 
 | Area | What remains |
 | --- | --- |
-| Admitting a night | It now works out the reserve from real shapes. The simulator's seeds with flooding publishers take over ten times as long for that. Its cost to `approve` and `publish` was not timed. `Reserve::for_each_lot` and `Recipe::of` are computed again and again |
+| Admitting a night | It now works out the reserve from real shapes. The simulator's seeds with flooding publishers take over ten times as long for that. Small nights take a second longer, and the filers' rush did not end within our limit (known issue 360). `Reserve::for_each_lot` and `Recipe::of` are computed again and again |
 | Disk | Small and middling nights are charged two to ten times as much as before. Exact disks were tried among 4 and 7 at 40,000 cells, and not among 16, at 800,000 cells, or with paused or spoiling members |
 | Files | Without a layout, 151 of 3,000 sound random files were refused, where 0.6.0 refused none and 0.6.1 refused 95. That was counted before the last changes to notes |
 | Consent | `gridlock` and `contagion` are spared by their text, and let a bank test another. An order that newly needs consent stops at the switch, although `stage` now names it |

@@ -68,6 +68,24 @@ That night is about 3% slower in all, and takes 9% more CPU. We did not find out
 
 Among 256 members, with 20,000 cells and `wan-faulty`, the last honest receipt came 51 s after the approval. The result came after 120 s, and 6 s after the cut-off. The last restarted member had it after 166 s.
 
+## What small nights pay
+
+Version 0.6.0 and be2221a2 ran in turn, three times, on one idle machine of 32 cores, with two nights side by side. Each cell has the three runs.
+
+| Night | Version | In all, s | After the cut-off, s | CPU, s |
+| --- | --- | --- | --- | --- |
+| 31 banks, 2,000 cells, `wan` | 0.6.0 | 15.9, 15.3, 16.3 | 1.93, 1.98, 1.90 | 2.0, 2.1, 2.1 |
+| | **0.7.0** | 16.5, 17.7, 16.1 | 1.95, 2.00, 1.89 | 2.8, 3.1, 2.7 |
+| 16 banks, 20,000 cells, `wan-thin` | 0.6.0 | 22.3, 21.5, 22.2 | 2.28, 2.26, 2.38 | 3.8, 3.9, 3.7 |
+| | **0.7.0** | 23.3, 23.2, 22.5 | 2.24, 2.29, 2.35 | 4.8, 5.3, 4.6 |
+| The same with `wan-faulty` | 0.6.0 | 18.0, 18.1, 18.2 | 2.28, 2.30, 2.27 | 3.3, 3.3, 3.5 |
+| | **0.7.0** | 19.7, 19.1, 19.0 | 2.28, 2.36, 2.25 | 4.4, 4.6, 4.0 |
+| The same with 300 filers in 25 s | 0.6.0 | 91, 93, 96 | 3.35, 3.40, 3.32 | 14.8, 13.9, 13.8 |
+| | **0.7.0** | **Cut off by our limit of 120 s, three times** | | |
+
+**This is a miss, and known issue 360.** Each small night costs about one more second, of time and of CPU, whatever its size. The rush was still advancing when it was ended, so it is at least 13% slower, and its result was not checked.
+Samples of the simulator's stacks were nearly all in `Plan::with_reserve`, which builds hundreds of layouts of lots for each admission. We have not shown that it is the cause on real nodes. Version 0.5.1 was not timed.
+
 ## Where the time goes
 
 The night with five stalled banks took 2.1 times [its limit](where-the-time-goes.md#the-limits) of 127 s, and 1.4 times the 20 s after the cut-off.
