@@ -49,6 +49,7 @@ The last tester's 41 nights with stalls, liars, screens and lost disks were exac
 
 ## Not run
 
-- No campaign of new seeds ran on the final code, and no fuzzer ran. The testers' 122 scripts were not run as a whole.
+- No campaign of new seeds ran on the final code, and no fuzzer ran. Of the testers' 122 scripts, only the four on slow members ran on it, and they hold.
+- The full CI passed in 34 minutes with its libraries and the old releases already built, so from nothing it will take over 35.
 - The gain of each single change to the engine and to the screens is calculated, or from a small run. Only their sum was measured among 100.
 - Many new tests were never seen to fail, and few ran three times under load.
