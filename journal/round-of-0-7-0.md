@@ -53,3 +53,12 @@ The last tester's 41 nights with stalls, liars, screens and lost disks were exac
 - The full CI passed in 34 minutes with its libraries and the old releases already built, so from nothing it will take over 35.
 - The gain of each single change to the engine and to the screens is calculated, or from a small run. Only their sum was measured among 100.
 - Many new tests were never seen to fail, and few ran three times under load.
+
+## To tidy
+
+A last reading covered the lab, the driver, the uplink, the admission and part of the count of disk, which is a small part of the change. It changed no code.
+
+- `driver/log.rs` spells out what `pace::backlog` does, and should call that.
+- `Reserve` works out `for_each_lot` and `for_all` anew in each of three or more runs for one admission. `Session::fits_disk` likewise rebuilds every lot's `DealingBytes`, which is fixed when the lot opens. Both are the first suspects for known issue 360.
+- `is_cascade` spares two examples from consent by their names and text. That is a special case on top of the rule.
+- The lab holds `stalled_percent` in both `Rig` and `Process`. `Rig` could start the stalls again after a pause, as it does after a restart.
